@@ -6,9 +6,11 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestVerifyCoversOffLinesAndPlaces(t *testing.T) {
+	lengthy.Test(t)
 	build := func() *apitest.Cluster {
 		c := apitest.New(t, apitest.Options{})
 		annex := wire.Annex{Off: []uint32{5, 9}, Places: []wire.PlaceAlert{{Place: wire.DegradedPort(1), E: 200}}}

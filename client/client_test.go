@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -32,7 +33,7 @@ func TestFollowGivesEachWindowOnceThroughFailures(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	c := apitest.New(t, apitest.Options{Replicas: 5})
-	next, stop := iter.Pull2(c.Client(identity.Reader).Follow(t.Context(), apitest.First))
+	next, stop := iter.Pull2(c.Client(principal.Reader).Follow(t.Context(), apitest.First))
 	defer stop()
 	expect := func(want int64) {
 		t.Helper()
@@ -67,7 +68,7 @@ func TestFollowEndsOnARefusalOrWithItsContext(t *testing.T) {
 	c := apitest.New(t, apitest.Options{})
 	latest := c.Decide(nil, nil)
 	var got []error
-	for _, err := range c.Client(identity.Collector).Follow(t.Context(), client.FromLatest) {
+	for _, err := range c.Client(principal.Collector).Follow(t.Context(), client.FromLatest) {
 		got = append(got, err)
 	}
 	if len(got) != 1 || !errors.Is(got[0], client.ErrDenied) {
@@ -75,7 +76,7 @@ func TestFollowEndsOnARefusalOrWithItsContext(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	for window, err := range c.Client(identity.Reader).Follow(ctx, client.FromLatest) {
+	for window, err := range c.Client(principal.Reader).Follow(ctx, client.FromLatest) {
 		if err != nil || window.Number != latest {
 			t.Errorf("got %+v, %v", window, err)
 		}
@@ -96,7 +97,7 @@ func TestAReplicaThatDiesMidBodyCostsNoAnswer(t *testing.T) {
 		})
 	}})
 	c.Decide([]uint32{1}, nil)
-	if window, err := c.Client(identity.Reader).Latest(t.Context()); err != nil || len(window.Alerts) != 1 {
+	if window, err := c.Client(principal.Reader).Latest(t.Context()); err != nil || len(window.Alerts) != 1 {
 		t.Errorf("got %+v, %v", window, err)
 	}
 }
@@ -105,7 +106,7 @@ func TestAChangeMovesOnOnlyIfItWasNotTaken(t *testing.T) {
 	c := apitest.New(t, apitest.Options{})
 	c.Decide([]uint32{1}, nil)
 	c.Track()
-	operator := c.Client(identity.Operator)
+	operator := c.Client(principal.Operator)
 	setAll(c, apitest.CutOff)
 	if _, err := operator.AddNote(t.Context(), 1, "nowhere"); !errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("with no majority: %v", err)
@@ -131,7 +132,7 @@ func TestAChangeMovesOnOnlyIfItWasNotTaken(t *testing.T) {
 
 func TestFollowEventsResumesOnAnotherReplica(t *testing.T) {
 	c := apitest.New(t, apitest.Options{})
-	next, stop := iter.Pull2(c.Client(identity.Reader).FollowEvents(t.Context(), 0))
+	next, stop := iter.Pull2(c.Client(principal.Reader).FollowEvents(t.Context(), 0))
 	defer stop()
 	for i := range c.Replicas {
 		setAll(c, apitest.CutOff)
@@ -154,7 +155,7 @@ func TestOnlyThisClustersAggregatorsGetTheToken(t *testing.T) {
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Errorf("%s was sent a request", dir) }))
 		server.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
 		server.StartTLS()
-		_, err = c.Client(identity.Operator).Pin(server.Listener.Addr().String()).Status(t.Context())
+		_, err = c.Client(principal.Operator).Pin(server.Listener.Addr().String()).Status(t.Context())
 		if server.Close(); err == nil || !strings.Contains(err.Error(), "not an aggregator of this cluster") {
 			t.Errorf("%s: got %v", dir, err)
 		}
@@ -172,7 +173,7 @@ func TestABackupMayTakeLongerToBeginThanAnotherAnswer(t *testing.T) {
 			_, _ = w.Write([]byte("whole"))
 		})
 	}})
-	access := must.Get(folder.LoadClient(c.Dir, identity.Operator))
+	access := must.Get(folder.LoadClient(c.Dir, principal.Operator))
 	operator := must.Get(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: access.Token, Timeout: timeout}))
 	defer operator.Close()
 	var backup strings.Builder

@@ -7,8 +7,8 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -37,10 +37,10 @@ func TestAFollowerHasEachSetAsSoonAsAnyReplicaServesIt(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
 		from := c.Schedule.At(time.Now())
-		follower := firstHeard(t, c.Client(identity.Reader), from)
+		follower := firstHeard(t, c.Client(principal.Reader), from)
 		var pinned []func() map[int64]time.Time
 		for _, index := range c.Indexes() {
-			pinned = append(pinned, firstHeard(t, c.Client(identity.Reader, index), from))
+			pinned = append(pinned, firstHeard(t, c.Client(principal.Reader, index), from))
 		}
 		for _, fail := range []func(*simcluster.Aggregator) (undo func()){
 			func(a *simcluster.Aggregator) func() { a.Kill(); return a.Start },
@@ -73,7 +73,7 @@ func TestPublishedMeansThatAReaderHadTheSetInTime(t *testing.T) {
 	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
-		reader := c.Client(identity.Reader)
+		reader := c.Client(principal.Reader)
 		stop := firstHeard(t, reader, c.Schedule.At(time.Now()))
 		for _, sync := range []time.Duration{3 * time.Second, 6 * time.Second, 0} {
 			for _, a := range c.Aggregators[:3] {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -58,7 +58,7 @@ func TestAnOutageAtAFollowersStartSkipsNoWindow(t *testing.T) {
 			}
 			return 0, ""
 		})
-		if want := c.Decide(nil, nil); first(c.Client(identity.Reader)) != want {
+		if want := c.Decide(nil, nil); first(c.Client(principal.Reader)) != want {
 			t.Errorf("a failure of %s skipped window %d", part, want)
 		}
 	}
@@ -80,14 +80,14 @@ func TestOnlyMostAggregatorsCanRefuseATokenOrAPath(t *testing.T) {
 		for _, count := range []int32{2, 5} {
 			for range 20 { // Each client begins with a replica of its own choice.
 				refusers.Store(0)
-				reader := c.Client(identity.Reader)
+				reader := c.Client(principal.Reader)
 				must.Do(reader.LoadNames(t.Context()))
 				refusers.Store(count)
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				_, set := firstOf(reader.FollowSets(ctx, window))
-				_, late := firstOf(c.Client(identity.Reader).FollowLate(ctx, window))
+				_, late := firstOf(c.Client(principal.Reader).FollowLate(ctx, window))
 				cancel()
-				for _, err := range []error{set, late, c.Client(identity.Operator).Retain(t.Context(), client.Retention{})} {
+				for _, err := range []error{set, late, c.Client(principal.Operator).Retain(t.Context(), client.Retention{})} {
 					if refusal, _ := errors.AsType[*client.Error](err); count == 2 && err != nil || count == 5 && (refusal == nil || refusal.Code != code) {
 						t.Fatalf("with %d of 5 answering %d: %v", count, code, err)
 					}
@@ -107,7 +107,7 @@ func TestAFollowerEndsOnA404ThatDidNotWait(t *testing.T) {
 		}
 		return http.StatusNotFound, "a proxy knows nothing of this"
 	})
-	if _, err := firstOf(c.Client(identity.Reader).Follow(ctx, apitest.First)); !errors.Is(err, client.ErrNotFound) {
+	if _, err := firstOf(c.Client(principal.Reader).Follow(ctx, apitest.First)); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("after %d requests: %v", asked.Load(), err)
 	}
 }
@@ -118,7 +118,7 @@ func TestDialsToAnAggregatorThatDropsPacketsAreFewAndEnd(t *testing.T) {
 		c.Decide(nil, nil)
 	}
 	var pending, most atomic.Int32
-	access := must.Get(folder.LoadClient(c.Dir, identity.Reader))
+	access := must.Get(folder.LoadClient(c.Dir, principal.Reader))
 	reader := must.Get(client.New(client.Config{
 		Addresses: []string{c.Replicas[0].Address, c.Replicas[1].Address, "dark:1"}, CA: access.CA, Token: access.Token,
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -9,10 +9,10 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -21,7 +21,7 @@ func TestAGradedSetItsRecordAndItsDigestAgreeForEveryReader(t *testing.T) {
 	const lines = 3000
 	var bodies [][]byte
 	accept := client.GradedSetType
-	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 1, Wrap: func(next http.Handler) http.Handler {
+	c := apitest.New(t, apitest.Options{Inventory: topology.SyntheticInventory(lines), Replicas: 1, Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Header.Get("Accept") == client.GradedSetType {
 				r.Header.Set("Accept", accept)
@@ -39,7 +39,7 @@ func TestAGradedSetItsRecordAndItsDigestAgreeForEveryReader(t *testing.T) {
 	packed := wire.AppendGraded(nil, lineset.AppendPacked(nil, ids), indexes, []wire.Strength{20, 90, 200})
 	alerts, _, err := wire.DecodeAlerts(packed, lines)
 	must.Do(err)
-	plain, compact := c.Client(identity.Reader), c.Client(identity.Reader)
+	plain, compact := c.Client(principal.Reader), c.Client(principal.Reader)
 	must.Do(compact.LoadNames(t.Context()))
 
 	c.Commit(state.NewPackedDecide(apitest.First, 1, slices.Clone(packed), []uint32{1}, nil, 1))

@@ -9,7 +9,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 func TestAnOvertakenEditNamesItsFirstPosition(t *testing.T) {
@@ -28,7 +28,7 @@ func TestAnOvertakenEditNamesItsFirstPosition(t *testing.T) {
 		}
 		return 0, ""
 	})
-	_, err := c.Client(identity.Editor).EditInventory(t.Context(), client.InventoryEdit{Put: []client.LinePut{{Line: "line-1"}}})
+	_, err := c.Client(principal.Editor).EditInventory(t.Context(), client.InventoryEdit{Put: []client.LinePut{{Line: "line-1"}}})
 	mu.Lock()
 	defer mu.Unlock()
 	if err != nil || positions[0] == positions[1] || !reflect.DeepEqual(firsts, []string{"", positions[0], positions[0]}) {

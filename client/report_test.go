@@ -9,7 +9,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -27,7 +27,7 @@ func TestASlowReportIsAskedOfAnotherReplicaOnlyOnceTheFirstHasFailed(t *testing.
 		time.Sleep(time.Second) // Any other read would go to further replicas meanwhile.
 		return 0, ""
 	})
-	if err := c.Client(identity.Reader).ExportReport(t.Context(), io.Discard, client.ReportQuery{}); err != nil || asked.Load() != 2 {
+	if err := c.Client(principal.Reader).ExportReport(t.Context(), io.Discard, client.ReportQuery{}); err != nil || asked.Load() != 2 {
 		t.Errorf("%d replicas were asked, want 2: %v", asked.Load(), err)
 	}
 }

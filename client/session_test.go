@@ -8,7 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // firstFrozen returns a client whose first choice of replica never answers. The others say yes to everything.
@@ -20,7 +20,7 @@ func firstFrozen(t *testing.T) *client.Client {
 			<-r.Context().Done()
 		}
 		return http.StatusOK, ""
-	}).Client(identity.Reader)
+	}).Client(principal.Reader)
 }
 
 func TestSigningInAndOutLookPastAFrozenReplica(t *testing.T) {

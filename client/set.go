@@ -37,8 +37,8 @@ type SetSummary struct {
 	UndecidedLines int `json:"undecided_lines"`
 	DegradedLines  int `json:"degraded_lines"`
 	// OffLines and PlaceAlerts are as in Summary.
-	OffLines    int `json:"off_lines,omitempty"`
-	PlaceAlerts int `json:"place_alerts,omitempty"`
+	OffLines    int `json:"off_lines"`
+	PlaceAlerts int `json:"place_alerts"`
 }
 
 // Alert returns one of the AlertCount alerts, which are in the inventory's order. It allocates nothing.

@@ -13,11 +13,11 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -41,10 +41,10 @@ func TestACompactSetEqualsItsJSONWhateverTheReplicasDo(t *testing.T) {
 	lengthy.Test(t)
 	const lines = client.NamesPerPage + 1000
 	var sent atomic.Int64
-	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 5, Wrap: func(next http.Handler) http.Handler {
+	c := apitest.New(t, apitest.Options{Inventory: topology.SyntheticInventory(lines), Replicas: 5, Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { next.ServeHTTP(meter{w, &sent}, r) })
 	}})
-	plain, compact := c.Client(identity.Reader).Pin(c.Replicas[4].Address), c.Client(identity.Reader)
+	plain, compact := c.Client(principal.Reader).Pin(c.Replicas[4].Address), c.Client(principal.Reader)
 	must.Do(compact.LoadNames(t.Context()))
 	for _, fault := range []func(){
 		func() {},
@@ -78,15 +78,15 @@ func TestCachedNamesFollowNewLinesAndRestores(t *testing.T) {
 	var names client.NameCache
 	read := func(c *apitest.Cluster, line uint32) string {
 		c.Decide(nil, nil)
-		access := must.Get(folder.LoadClient(c.Dir, identity.Reader))
-		reader := must.Get(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: c.Token(identity.Reader), Names: &names}))
+		access := must.Get(folder.LoadClient(c.Dir, principal.Reader))
+		reader := must.Get(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: c.Token(principal.Reader), Names: &names}))
 		defer reader.Close()
 		must.Do(reader.LoadNames(t.Context()))
 		return must.Get(reader.Set(t.Context(), c.Decide([]uint32{line}, nil), 0)).Alert(0).Line
 	}
 	// The second cluster stands for the first, restored from before its new line.
 	for _, added := range []string{"new", `6" duct`} {
-		c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(2)})
+		c := apitest.New(t, apitest.Options{Inventory: topology.SyntheticInventory(2)})
 		if added == "new" && read(c, 1) != "line-1" {
 			t.Error("an old line has another name")
 		}
@@ -99,7 +99,7 @@ func TestCachedNamesFollowNewLinesAndRestores(t *testing.T) {
 
 func TestFollowersGetSetsThenLabelsThenLateAlerts(t *testing.T) {
 	c := apitest.New(t, apitest.Options{})
-	reader := c.Client(identity.Reader)
+	reader := c.Client(principal.Reader)
 	must.Do(reader.LoadNames(t.Context()))
 	c.Commit(state.NewDecide(apitest.First, 1, apitest.Alerts([]uint32{4}), nil, []uint32{5}, 0))
 	for set, err := range reader.FollowSets(t.Context(), client.FromLatest) {
@@ -132,9 +132,9 @@ func TestFollowersGetSetsThenLabelsThenLateAlerts(t *testing.T) {
 func TestALargeRecordComesFromAnotherReplicaIfThePreferredOneIsFrozen(t *testing.T) {
 	lengthy.Test(t)
 	const lines = 600_000
-	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines)})
+	c := apitest.New(t, apitest.Options{Inventory: topology.SyntheticInventory(lines)})
 	number := c.DecideAfter(0, apitest.Scatter(lines, lines), nil)
-	reader := c.Client(identity.Reader)
+	reader := c.Client(principal.Reader)
 	c.Replicas[reader.Preferred()].Set(apitest.Paused)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second) // Less than a replica's own timeout.
 	defer cancel()
@@ -154,7 +154,7 @@ func TestReadersKeepTheirReplicasThroughALongPoll(t *testing.T) {
 		})
 	}})
 	c.Decide(nil, nil)
-	reader := c.Client(identity.Reader)
+	reader := c.Client(principal.Reader)
 	before := reader.Preferred()
 	c.Replicas[before].Set(apitest.Paused) // So it loses the race, as a follower does to the leader.
 	if must.Get(reader.Await(t.Context(), apitest.First, time.Minute)); reader.Preferred() != before {

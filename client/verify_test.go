@@ -11,9 +11,9 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -33,7 +33,7 @@ func withWindows(t *testing.T, count int) *apitest.Cluster {
 // verify is told of only the last replica, and must find the others.
 func verify(t *testing.T, c *apitest.Cluster, contents int64) *client.Verification {
 	t.Helper()
-	found, err := c.Client(identity.Reader).Pin(c.Replicas[2].Address).Verify(t.Context(), client.VerifyOptions{Contents: contents})
+	found, err := c.Client(principal.Reader).Pin(c.Replicas[2].Address).Verify(t.Context(), client.VerifyOptions{Contents: contents})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -159,7 +159,7 @@ func TestVerifyOfTheLastWindowsReachesAReplicaThatIsBehind(t *testing.T) {
 		c.Decide(nil, nil)
 	}
 	c.Replicas[1].AlterItem(records, apitest.First+2, func(stored []byte) { stored[34] ^= 2 })
-	if found, err := c.Client(identity.Reader).Verify(t.Context(), client.VerifyOptions{Last: 2}); err != nil || found.Err() == nil {
+	if found, err := c.Client(principal.Reader).Verify(t.Context(), client.VerifyOptions{Last: 2}); err != nil || found.Err() == nil {
 		t.Errorf("got %+v, %v", found, err)
 	}
 }
@@ -167,7 +167,7 @@ func TestVerifyOfTheLastWindowsReachesAReplicaThatIsBehind(t *testing.T) {
 func TestVerifyPassesOverAnOldAddressAndNoMember(t *testing.T) {
 	c := withWindows(t, 3)
 	const old, alias = "old:7400", "alias:7400"
-	access := must.Get(folder.LoadClient(c.Dir, identity.Reader))
+	access := must.Get(folder.LoadClient(c.Dir, principal.Reader))
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address == old {
 			return nil, errors.New("connection refused")

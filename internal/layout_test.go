@@ -18,7 +18,7 @@ var mayImport = map[string][]string{
 	"raftlog":    {"support"},
 	"display":    {"support"},
 	"pki":        {"support", "model"},
-	"model":      {"support", "pki", "raftlog"},
+	"model":      {"support", "raftlog"},
 	"collector":  {"support", "pki", "model"},
 	"aggregator": {"support", "pki", "model", "raftlog"},
 	"relay":      {"support", "pki", "model", "collector"},

@@ -49,7 +49,7 @@ These are 210 windows on each of the unused seeds 9101 to 9103. With `--faults 0
 | Hide | 0.8% to 1.6% | 0% to 0.1% | 0.7% to 1.8% | 0% to 0.2% |
 
 **The price** is that a lossy line is blind in its longer pauses. Found faults lost 0.6% of their alerts, or 4% beside hiders. There flapping lines also read healthy in 598 windows, and not 548.
-It is highest at slow polls beside ten hiders, where all eleven honest members must alert at once. In `lab/scoreboard --quick --seed 11`, 30% loss at a poll a minute then opened its incident after 106 minutes, and not 60. One fault of six was missed.
+It is highest at slow polls beside ten hiders, where all eleven honest members must alert at once. In `audit/scoreboard --quick --seed 11`, 30% loss at a poll a minute then opened its incident after 106 minutes, and not 60. One fault of six was missed.
 
 ## Slow polls
 

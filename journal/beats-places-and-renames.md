@@ -1,7 +1,7 @@
 # Beats, places and renames
 
 **Problem.** [Spans](detection-spans.md), [exact identity](profiles-and-identity.md) and [anchors](anchors.md) left nine known wrong answers.
-They also left lines blind on which 0.4.0 alerted, and the tests had been loosened to allow that. And four stories of `lab/trial` were worse than under 0.4.0.
+They also left lines blind on which 0.4.0 alerted, and the tests had been loosened to allow that. And four stories of `audit/trial` were worse than under 0.4.0.
 
 ## Cached counters: a beat
 

@@ -24,7 +24,7 @@ Inside the test it is a fault throughout, so nothing is learnt from it. A jump, 
 
 | | before | after |
 | --- | --- | --- |
-| `lab/trial --seed 73019`, 86 of 86 stories: blind windows, beside 349 million healthy ones | 73,484 | 73,752 |
+| `audit/trial --seed 73019`, 86 of 86 stories: blind windows, beside 349 million healthy ones | 73,484 | 73,752 |
 | Its healthy windows with p of at most 1e-7 | 16 | 16 |
 | Its failing cases | 721 | 721 |
 | Drills at 60 s polls that are timely, held and valid, of 129 | 105, 126, 129 | the same |

@@ -44,7 +44,7 @@ On seed 811, with 20% missed, one line's errors still alerted 86 windows after t
 
 Seed 812 showed an older bug. A line with no error in its first seconds took that for its usual rate, and alerted for good. An earlier rate now counts only if 40 errors were due in it.
 
-On the unused seed 73517, no story of counters in `lab/trial` is newly invalid, and none gains or loses over 0.2 points of its faults' windows. Of their 680 cases 219 fail, from 217.
+On the unused seed 73517, no story of counters in `audit/trial` is newly invalid, and none gains or loses over 0.2 points of its faults' windows. Of their 680 cases 219 fail, from 217.
 
 ## Identity
 

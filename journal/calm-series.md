@@ -44,7 +44,7 @@ These ran on the old and the new code, on unused seeds. Their outputs were the s
 
 - All 387 drills, with seed 8801. The new code had packing and the single test, but not the later changes.
 - `calibrate --lines 500 --windows 500 --seed 8804`.
-- `lab/trial --seed 8805 'lines=40,'`, a small part of the trial.
+- `audit/trial --seed 8805 'lines=40,'`, a small part of the trial.
 
 Two answers can differ by design. A collector's report now allows for a dead line in the window itself, as the labs' `Close` always did.
 And `Close` now judges by what the metric's lines had in common before the window, as a collector's report always did.

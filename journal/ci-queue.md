@@ -31,6 +31,42 @@ The earlier entry turned a queue down, as needing a runner of our own. It is abo
 My wrong guess was to size each lane by the processor time that `time` showed for it. That leaves out Chromium and other programs that nobody waits for, and an upgrade that falls behind needs ever more.
 Tests that mostly wait have their peaks at different times, so a pool suits them better than a share each. Each lane's cores join the queue when it ends.
 
-The queue is 11,000 core-seconds, so that is now the limit. `aggregator/anchors` is about 3,000 of them, mostly in the collector's test, and `lab/trial` 1,400. A cheaper collector will shorten both.
+The queue is 11,000 core-seconds, so that is now the limit. `aggregator/anchors` is about 3,000 of them, mostly in the collector's test, and `audit/trial` 1,400. A cheaper collector will shorten both.
 
 No test was moved to simulated time. The two fault tests that once failed with no proven cause still have none: the drill failed again here on a starved machine, and passed on cores of its own.
+
+## When it had grown to 870 s
+
+A quiet run took 869 s. Its cores were taken as follows, so even a perfect order would have needed about 775 s.
+
+| part | core-seconds |
+| --- | --- |
+| The first 56 s, which compile | 1,800 |
+| The pool of the tests in real time: 14 cores for 444 s, of which they use about half | 6,200 |
+| Chaos: 4 cores for 289 s | 1,150 |
+| The README's command, installs, lint and benchmarks | 1,630 |
+| The queue, with what its lanes leave idle: 8,880 plain, and 4,650 under the race detector | 14,100 |
+
+The rest was a tail. The race detector's jobs came last, and some took over three minutes.
+
+| change | gain, on one core of a busy machine |
+| --- | --- |
+| Lengthy tests are queued before quick ones, in smaller jobs, and the benchmarks start at once | It should end that tail. Not timed. |
+| The leader's step visits parked windows only when one can have a turn, and prunes them only for a new head. A missed window is found without a search. | With the next row, the longest backlog took 221 to 281 core-seconds in seven runs, in place of 544 and 594 in two. This part was 66% of its profile. |
+| A collector does not reread all its pending reports for each new one | From 5.3% of the old profile to 4.5% of the new, which is half as long. |
+| An aggregator's sweep keeps its windows in order | From 16% of a simulated move's profile to 7%. Side by side, that test took 40, 39 and 50 core-seconds in place of 46, 54 and 64. |
+| The race detector does not sleep a second at each exit | It has about 270 jobs, and more processes. Not timed. |
+
+The cheaper backlog test [found a bug](bugs/parked-list-ends-as-a-committee-returns.md).
+
+The README's command had grown to 371 s on two cores of a busy machine, after a build of the program that took 155 s from an empty cache. With 82 more tests behind the tag, it took 349 s after 131. Each is one run, and the machine's load varied. Over half is compiling, vetting and linking 96 test programs.
+
+**Not kept.** `checkptr` for our own packages alone crashes in a library's generic code, which is then compiled with the check and without its exemption. `GOGC=100` under the race detector gained nothing.
+
+**What stands in the way.** The other profiles are flat. Half of the race detector's time is its own. The trial's 1,500 core-seconds are mostly the collector's test, and the rest is CSV. Simulated clusters spend 22% on handshakes, and 11% on stepping every open window whenever the newest needs it.
+The largest waste is the idle half of the pool, which is the price of cores of their own.
+
+## A second look
+
+The jobs were listed before and after the moves to `audit/`. Every test in the tree is in a job, once for each build. The ten names that are gone are nine known issues, which were fixed or renamed, and one renamed test.
+The speed-ups in `uplink`, `reports` and `window` were read for a changed decision, and none was found. The fix of [parked lists](bugs/parked-list-ends-as-a-committee-returns.md) holds on real processes. Reading the release's tests led to [a wrong answer](bugs/late-row-hides-a-fault.md).

@@ -71,7 +71,7 @@ The test had never asked that a new fault be found. When it did, every one of th
 
 | finding | change |
 | --- | --- |
-| A level that fell in windows 9 to 14 of a warm-up widened its bound, and the end of its run was learnt as that of a healthy burst. With 5% of 200 lines so, a 14 dB fall on another line took 53 to 92 windows; with 30%, up to over 120. | A run teaches nothing if the series is still at its new level. Each case then took 1 window. `lab/trial --seed 77` differs in one case, by 2 windows of 5,800. Ignoring runs of over 60 samples gained nothing. |
+| A level that fell in windows 9 to 14 of a warm-up widened its bound, and the end of its run was learnt as that of a healthy burst. With 5% of 200 lines so, a 14 dB fall on another line took 53 to 92 windows; with 30%, up to over 120. | A run teaches nothing if the series is still at its new level. Each case then took 1 window. `audit/trial --seed 77` differs in one case, by 2 windows of 5,800. Ignoring runs of over 60 samples gained nothing. |
 | Relapsed lines were sampled with all the others, 16 a turn, so one went unasked for 51 windows. | They are always candidates. |
 | An heir called a line healthy whose inherited noise was larger than its fault. | A move of a tenth of the level counts too. |
 | A chance alert just before a wipe left a line blind, once in 17 runs. | None: see below. The test excuses that story alone. |

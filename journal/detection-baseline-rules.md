@@ -26,7 +26,7 @@ Both with seed 1. "Before" is the code with spells and heavy tails, but without 
 
 | | 4fb5333 | before | after |
 | --- | --- | --- | --- |
-| `lab/trial`: failing cases, of 2,510 | 827 | 756 | 747 |
+| `audit/trial`: failing cases, of 2,510 | 827 | 756 | 747 |
 | Healthy windows at 1e-7 | 12,305 | 1 | 1 |
 | Lines still alarming after a repair | 13 | 2 | 0 |
 | Faults' windows that are clear, at ten samples a window | 95.6% | 96.6% | 97.8% |

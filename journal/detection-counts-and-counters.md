@@ -1,6 +1,6 @@
 # Counters, lost probes and the end of an alert
 
-**Problem.** With no config, five stories of `lab/trial` and the drills of harmless bursts raised false alerts. Printing the samples at each showed four causes.
+**Problem.** With no config, five stories of `audit/trial` and the drills of harmless bursts raised false alerts. Printing the samples at each showed four causes.
 The rules were tuned on seeds 91, 92, 123 and 777 of the trial, and 1 to 3 and 55 of the drills.
 
 | cause | rule | healthy windows at 1e-7 on seed 123, before |

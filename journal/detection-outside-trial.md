@@ -1,9 +1,9 @@
 # What stories from outside found
 
-**Problem.** The lab's 44 noises were written beside the test, and it passed nearly all. Two sets of stories written without sight of it, now `lab/trial`, showed
+**Problem.** The lab's 44 noises were written beside the test, and it passed nearly all. Two sets of stories written without sight of it, now `audit/trial`, showed
 lasting wrong answers that none of those noises had: all had one kind, one name, no faults in their history, and mostly ten samples a window.
 
-| `lab/trial --seed 9` | 9e89247 | after |
+| `audit/trial --seed 9` | 9e89247 | after |
 | --- | --- | --- |
 | Stories with too many small p-values, of 86 | 40 | 21 |
 | Lines still alerting after recovery, of 57,542 | 547 | 5 |

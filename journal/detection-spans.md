@@ -16,7 +16,7 @@ a fall to a tenth amid stale polls, a rise to a few errors a poll, a dead line's
 
 ## Wrong guesses on the way
 
-Tuned on seed 5 of `lab/trial`, stories `octets*`, `keepalives` and `any-kind`.
+Tuned on seed 5 of `audit/trial`, stories `octets*`, `keepalives` and `any-kind`.
 
 | tried | result |
 | --- | --- |

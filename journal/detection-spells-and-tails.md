@@ -1,6 +1,6 @@
 # Spells, walks and heavy bursts
 
-**Problem.** With no config, seven stories of `lab/trial` raised false alerts through the test of a gauge's size. So did two noises of `tails`, and RIPE's delays.
+**Problem.** With no config, seven stories of `audit/trial` raised false alerts through the test of a gauge's size. So did two noises of `tails`, and RIPE's delays.
 Printing the baseline at each alarm showed four mechanisms. I tuned on trial seeds 91 and 1 to 7, then mended what 2027, 555 and 3002 showed. Seed 123 was seen.
 The final code has no invalid story on 123, or on the unseen 7001, or on 4242, where its first form had two.
 

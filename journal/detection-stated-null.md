@@ -1,6 +1,6 @@
 # A stated null for the collector's test
 
-**Problem.** The learned test took the faults that it missed for normal. On `lab/trial/drill`, written without sight of either test, it found 1 of 60
+**Problem.** The learned test took the faults that it missed for normal. On `audit/trial/drill`, written without sight of either test, it found 1 of 60
 lines that lost 30% of their probes. What a pool may not learn *is* the null, so the null is now stated, and learning can only loosen it.
 
 ## The designs
@@ -74,7 +74,7 @@ about once an hour, ten modems going off made a new critical incident across the
 
 ## Winning validity back
 
-Printing the baseline at each false alarm showed four causes. The rules were tuned on seed 91 of `lab/trial`; the figures are of seed 123, with all four.
+Printing the baseline at each false alarm showed four causes. The rules were tuned on seed 91 of `audit/trial`; the figures are of seed 123, with all four.
 
 | cause | rule | healthy windows at 1e-7, before and after |
 | --- | --- | --- |

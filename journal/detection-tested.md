@@ -46,4 +46,4 @@ An upgrade that adds a config key still notes every level for a day. The file ha
 
 ## The scoreboard
 
-`go run ./lab/scoreboard --quick --lines 192 --polls 1m,5m,15m --seed 61207`, before the two fixes, gave an FDP of 2.0% with no liars, and 1.9% beside ten that hide faults.
+`go run ./audit/scoreboard --quick --lines 192 --polls 1m,5m,15m --seed 61207`, before the two fixes, gave an FDP of 2.0% with no liars, and 1.9% beside ten that hide faults.

@@ -11,4 +11,6 @@ The build from the day before gives the same p-values on those samples, and `col
 
 So the drills were wrong to forbid any blind line. A fixed feed would have hidden the same on other noise. Repeated side by side, the first drill failed once in the earlier build and four times in this one, of about nine runs each. Runs at one time share their noise.
 
-A line that never had a fault is now excused by the first row's rule. One more line in a whole drill is excused if a separate test, fed only healthy samples, finds it odd just then. A second reader asked for that cap.
+A line that never had a fault is now excused only if a separate test, fed only healthy samples, finds it odd just then. In a whole drill, three such lines may be blind by the first row's rule, and one by that rule beside members that lack a verdict for another reason, as in the second row. A second reader asked for those caps.
+
+The first version of that rule was too loose. It took any member with no data for one that was warming up, and counted reports where the cluster counts seats. Now such a member must have given no verdict on the line since its disk was new, and have had the line for at most 21 windows. Any other member with no data voids the excuse.

@@ -18,7 +18,7 @@ The price is that a renamed gauge, or a sender that leaves out unchanged values,
 | 0 is no reading | Healthy | Healthy, and alerts for good once it is repaired |
 | No reading, but blind unless another line is as dim. Chosen at first, and [then dropped](meanings-tested.md). | Healthy | Blind if no line is as dim, and otherwise healthy |
 
-    lab/scoreboard/compare ec2c9e8d --quick --seed 41
+    audit/scoreboard/compare ec2c9e8d --quick --seed 41
 
 | polls of 60 s, for each million lines and day | before | after |
 | --- | --- | --- |

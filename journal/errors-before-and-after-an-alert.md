@@ -1,6 +1,6 @@
 # Errors, before an alert and after a repair
 
-**Problem.** On lines with bursty errors, healthy p-values were small too often. The [scoreboard](../lab/scoreboard/README.md) showed that every such window that we traced followed a repair. There were three causes:
+**Problem.** On lines with bursty errors, healthy p-values were small too often. The [scoreboard](../audit/scoreboard/README.md) showed that every such window that we traced followed a repair. There were three causes:
 
 - A harmless burst in the first poll after a flood continued the flood's run. Three errors had a p of 1e-10.
 - A restart gives no rate, so the flood's verdict stood for two more polls.

@@ -23,7 +23,7 @@ One aggregator's restart cost nothing. A wrong guess was that outages in quick s
 | Traffic that grew by 13% during a fall alerted for good, as in 0.4.0. | The baseline stands still in a fault. | A rise is no remainder of a fall. It is allowed in proportion to the fault's length. |
 | A fall to a tenth was healthy in all 600 windows, if its cache was not yet known. | The fall kept the beat from being found. This was called a limit, but the samples do show the beat. | It is healthy in at most 83. |
 
-On seed 86021, `lab/trial`'s stories of counters differ in one case, which lost an alert after a repair.
+On seed 86021, `audit/trial`'s stories of counters differ in one case, which lost an alert after a repair.
 
 ## Limited modems
 

@@ -19,7 +19,7 @@ Figures are for each million lines, on seed 301.
 
 ## Before and after
 
-    lab/scoreboard/compare 001caef4 --quick --seed 7707 --liars none --polls 10s,1m,5m,15m '^dsl|^cable|^light-(step|dec)|^delay'
+    audit/scoreboard/compare 001caef4 --quick --seed 7707 --liars none --polls 10s,1m,5m,15m '^dsl|^cable|^light-(step|dec)|^delay'
 
 | | before | after |
 | --- | --- | --- |

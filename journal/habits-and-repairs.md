@@ -1,6 +1,6 @@
 # Habits, repairs in a dip, and alerts between bursts
 
-**Problem.** The [scoreboard](../lab/scoreboard/README.md)'s whole mix had an FDP of 6.5%. Of its 22 false lines in a million, 14 were margins in their nightly dips, and 4 were delays in their daily swings.
+**Problem.** The [scoreboard](../audit/scoreboard/README.md)'s whole mix had an FDP of 6.5%. Of its 22 false lines in a million, 14 were margins in their nightly dips, and 4 were delays in their daily swings.
 
 **Method.** Every false incident of seed 7731 was traced, and the changes were tuned on that and on seeds 11 to 13.
 
@@ -14,7 +14,7 @@
 
 The first four were measured together: on the gauges of seeds 11 and 12, false lines fell from 13.5 and 19.4 to 3.2 and 4.4. The last by itself found all five missed decays of seeds 12 and 13.
 
-**Result.** These are of `go run ./lab/scoreboard --quick --lines 192 --liars none --polls 1m,5m,15m --seed N`, with the mix unchanged. No change was tuned on these seeds.
+**Result.** These are of `go run ./audit/scoreboard --quick --lines 192 --liars none --polls 1m,5m,15m --seed N`, with the mix unchanged. No change was tuned on these seeds.
 
 | seed | FDP | false lines in a million | of those, a delay's first new cycle |
 | --- | --- | --- | --- |

@@ -15,7 +15,7 @@
 
 | | before | after |
 | --- | --- | --- |
-| `lab/trial`: blind windows, beside 97 million healthy ones | 62,269 | 62,269 |
+| `audit/trial`: blind windows, beside 97 million healthy ones | 62,269 | 62,269 |
 | Its healthy windows with p of at most 1e-7 | 0 | 0 |
 | Its fault windows that alert, by story | 77.2% to 100% | the same in each |
 | `lab/detectors drills --all quiet` | | the same in all 129 |

@@ -18,7 +18,11 @@ At 341c992 `internal/` had 35 sibling packages, and no path said which program a
 | `support` | The clock, durable files, CSV, and a test helper |
 
 `internal/layout_test.go` says which folder may import which. The model still imports `raftlog`, for the interfaces through which
-the state machine reaches storage, and `pki/identity`, to name revoked holders.
+the state machine reaches storage. It no longer imports `pki`: the roles, identities and pins that the state records are in `model/principal`.
+
+`placement` had both the inventory and the dealing of seats, and the dealing read the inventory's private lists. The inventory, its files and its
+spelling rules are now `model/topology`, which knows nothing of collectors. `inventory` was the first choice of name, but many variables have it.
+An encoded epoch interleaves both, so each package writes its own sections, through `support/varints`. The bytes are the same.
 
 ## Old and new names
 

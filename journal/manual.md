@@ -85,14 +85,14 @@ Each `TestLimit...` has a sentence in one of these places:
 
 | tests about | section |
 | --- | --- |
-| Late labels, failing leaders, starved aggregators, silent fleets, unreachable mergers, passes | [Guarantees](../docs/guarantees.md#limits), with its tables of failures and of clients |
+| Late labels, failing leaders, starved aggregators, silent fleets, unreachable mergers, passes | [Guarantees](../docs/reference/failures.md#limits), with its tables of failures and of clients |
 | Restarts with a voter down, snapshots, restores by 0.3.0 | [Recovery](../docs/recovery.md) |
 | The collector's test: warm-ups, steps, errors, outages, caches, traffic | [Detection](../docs/detection.md#where-it-fails), from "Counters" on |
-| Probes, floods, swells, lost paths | [Probing](../docs/probing.md#limits) |
-| Standbys, swapped interfaces, unused probes; idle delta sums | [Metrics](../docs/metrics.md#limits); [Collectors](../docs/collectors.md#opentelemetry) |
-| Anchors | [Moves](../docs/moves.md#limits) |
+| Probes, floods, swells, lost paths | [Probing](../docs/reference/probing.md#limits) |
+| Standbys, swapped interfaces, unused probes; idle delta sums | [Metrics](../docs/reference/metrics.md#limits); [Collectors](../docs/collectors.md#opentelemetry) |
+| Anchors | [Moves](../docs/reference/cluster.md#limits-of-moves) |
 | Late addresses | [The inventory](../docs/inventory.md#addresses) |
-| Incidents, suspects; Alertmanager's restart | [Incidents](../docs/incidents.md#limits); [Paging](../docs/paging.md#when-something-fails) |
+| Incidents, suspects; Alertmanager's restart | [Incidents](../docs/reference/incidents.md#limits); [Paging](../docs/paging.md#when-something-fails) |
 | The order of changes; what a removed aggregator knows | [Placement](../docs/placement.md); [Operations](../docs/operations.md#rotate-the-placement-key) |
 | Baselines of version 5, faults that 0.3.0 retired | [The upgrade steps](../CHANGELOG.md#upgrade-steps) |
 
@@ -127,3 +127,34 @@ One wrong hint is left. A retired line that is added again can get "start its po
 | Their own pages | About a dozen single limits, such as that a report counts the future as unmeasured |
 
 A Python script that follows those formats matched 55 windows' digests, 5 late lists' and 55 compact sets from real clusters. None of the sets was a bitmap.
+
+## Tasks first, and a reference
+
+**Problem.** The manual had grown to about 40,000 words. Five pages restated the code's branches, and a reader could not say what some sentences meant. "Missed" had three meanings: overlooked, noticed as absent, and a kind of window.
+
+| option | why or why not |
+| --- | --- |
+| Delete the exceptions | Most are limits that a `TestLimit` proves, or explain a blind line that an operator will meet. An earlier cut had to put a dozen back. |
+| Move them to the packages' comments | The package installs `docs/`, and operators do not read Go. |
+| One reference page | It would be 12,000 words. |
+| A reference page for each subject | Chosen: `docs/reference/`. |
+
+The seven worst pages went from 15,600 words to 7,400, and each begins with a command that was run. The whole did not shrink, since the examples and the page on the first week are new.
+"Missed" is now only a window that an outage overtook, as in the API. "Doubt" is gone, but for the API's field `doubtful`.
+
+The guide never led to a page: it only named a flag. It now does, and was followed on 33 network namespaces with the package's files and a real Alertmanager. `ssh`, `scp`, `sudo`, `dpkg`, `sysctl` and systemd were stand-ins.
+
+### False tickets for the first week
+
+At 162cce8b, on an unused seed, once: `go run ./audit/scoreboard --quick --lines 192 --liars none --polls 1m,5m,15m --seed 5519`.
+For a million lines it gave 1,024 false incidents a day, 124 faults a day that never alerted, 3.7 false lines and 3,073 blind ones. The FDP was 1.1%.
+
+| kinds | false incidents a day | seen in the run |
+| --- | --- | --- |
+| `probe-long-period` | 896 | 1 |
+| `delay-decay`, `delay-cycle-begins`, `delay-trebles-daily` | 77 | 98 |
+| `dsl-decay-hour`, `dsl-new` | 48 | 22 |
+
+A wrong guess: we first wrote that margins and delays cause nearly all false tickets. They cause most of the false *lines* at any moment. A modem's false alerts are brief and many, so they make few of those and most of the tickets.
+
+The page's example week is 200 lines with a margin and a delay every 5 minutes. On 101 of them the delay steps up by 12 to 18 ms, or back, with a chance of 0.0003 at each poll. One margin falls by 7 dB on the fifth day.

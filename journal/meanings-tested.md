@@ -18,7 +18,7 @@ Some of those came from a fix of this test's own: a series that returned could r
 
 Its two worlds do send the same samples, but blind is wrong in neither. So another line's level no longer clears it, and that code is gone.
 
-    lab/scoreboard/compare BEFORE --quick --seed 43 '^light|^cable|^link'
+    audit/scoreboard/compare BEFORE --quick --seed 43 '^light|^cable|^link'
 
 | | cleared by another line | blind until accepted |
 | --- | --- | --- |

@@ -16,7 +16,7 @@ In 197 windows no fault was lost, no alert was false, and no merger caused an el
 | A leader that was cut only from the mergers left every line blind | Mergers have no vote, so the log kept it | It gives way to a voter that reaches them |
 | Removing all mergers, or restoring a backup from before them, lost the faults of up to four windows | Collectors try one more address of their old list every 5 s, while the new owners look healthy | Lists wait for a committee that has not reported since |
 | Lists stayed open for no need | A voter that had been cut off, and then led, took its own absence for the mergers' | A merger says itself when it was cut off |
-| Mergers that only the collectors cannot reach cost four windows' faults | The aggregators get the same input as from dead collectors | A [limit](../docs/guarantees.md#what-each-failure-costs). The lines are blind. |
+| Mergers that only the collectors cannot reach cost four windows' faults | The aggregators get the same input as from dead collectors | A [limit](../docs/reference/failures.md#what-each-failure-costs). The lines are blind. |
 
 Putting a voter sixth in every collector's list would shorten the second and the last. It was not tried: after any outage, a large fleet would then rush the voters as they elect a leader.
 The first rule for the second kept a list open whenever most of a committee was unknown. A new leader knows nothing yet, so it must ask first.

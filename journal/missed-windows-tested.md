@@ -1,6 +1,6 @@
 # Missed windows, tested from outside
 
-An independent check of the design in which [a set never waits for the past](../docs/guarantees.md#after-an-outage). All runs were on a busy shared machine, and none was at full size.
+An independent check of the design in which [a set never waits for the past](../docs/reference/failures.md#after-an-outage). All runs were on a busy shared machine, and none was at full size.
 
 ## The proof
 

@@ -22,7 +22,7 @@
 
 ## Before and after
 
-    lab/scoreboard/compare 66aeeab5 --quick --seed 46 --polls 10s,1m,5m,15m '^dsl|^cable|^light-(step|dec)|^delay'
+    audit/scoreboard/compare 66aeeab5 --quick --seed 46 --polls 10s,1m,5m,15m '^dsl|^cable|^light-(step|dec)|^delay'
 
 The seed was new. The figures are for each million lines, and only of these kinds.
 
@@ -36,7 +36,7 @@ The seed was new. The figures are for each million lines, and only of these kind
 The price is in quick decays under a profile's name. One of 8 dB in an hour alerts 8 to 21 minutes later at polls of up to 5 minutes, and 2 of 96 were missed against none.
 Of the false incidents that remain, 1,879 are at polls of 15 minutes, where a quick dip looks like steps. Nearly all the rest are swings of delays.
 
-On 1,403 cases of `lab/trial` with gauges, 378 failed against 383, in a run from before the last few changes. One window of a lone processor's load was newly false, and not with three other seeds.
+On 1,403 cases of `audit/trial` with gauges, 378 failed against 383, in a run from before the last few changes. One window of a lone processor's load was newly false, and not with three other seeds.
 The trial also showed that RSRP's handovers of 3 dB alert at a tolerance of 2 or 3, so its profile has 4. `lab/detectors calibrate --lines 1000 --seed 5252` is valid for all 44 noises, with one bad direction or both.
 
 ## What failed

@@ -343,3 +343,50 @@ An idle machine of 32 cores ran both builds in turn:
 | All aggregators' core-seconds a window | 2.5, 2.5, 2.8 | 4.9, 4.2, 5.3 |
 | p99, ms | 148, 137, 151 | 153, 161, 143 |
 | An aggregator's most memory, MiB | 370, 362, 371 | 343, 356, 358 |
+
+## 0.6.0 at the full size
+
+This and the next part had simulated collectors on [separate machines](large-size-on-machines.md), and one run each.
+
+This is 2 million lines in 25 regions, 12,000 collectors and five aggregators. Every second, 25 addresses changed.
+
+| windows with | how many | median | p99 |
+| --- | --- | --- | --- |
+| All reports prompt | 48 | 0.21 s | 0.31 s |
+| Liars who time their reports to make the cluster wait | 48 | 0.53 s | 0.59 s |
+| Mixed attacks, between the failures below | 56 | 0.28 s | 0.50 s |
+| The leader killed | 27 | 0.67 s | 1.4 s |
+| A storm on every line | 14 | 1.5 s | 2.3 s |
+| That storm, and the leader killed | 7 | 2.1 s | 2.5 s |
+
+No window was deferred, and no clear fault was lost. On average, under 0.3% of a window's alerts were false.
+
+Together the aggregators used 4.1 core-seconds for a calm window. Each took up to 545 MiB, or 850 MiB with storms.
+
+## 0.6.0 at the large size
+
+This is 20 million lines in 100 regions, 120,000 collectors, nine voters and 33 [mergers](../docs/guide.md#5-add-mergers). Three sites were 30, 50 and 80 ms apart. About 250 addresses changed every second.
+
+From a cold start of everything at once, all collectors were linked in 44 s.
+
+| windows with | how many | median | p99 |
+| --- | --- | --- | --- |
+| Mixed attacks | 97 | 0.57 s | 0.75 s |
+| Liars who time their reports | 36 | 0.58 s | 0.72 s |
+| The leader's disk slowed | 9 | 0.55 s | 0.62 s |
+| A storm on a million lines | 11 | 0.91 s | 1.0 s |
+| That storm, and the leader's site lost | 4 | 1.5 s | 2.0 s |
+| A storm on every line | 2 | 4.4 s | 5.9 s |
+| That storm, and the leader's site lost | 2 | 10 s | 13 s |
+| The minute after a site was lost | 36 | 0.76 s | 5.3 s |
+| A power cut of all voters for 20 s, and their return | 5 | 14 s | 25 s |
+
+The power cut deferred two windows, whose clear faults came as late alerts. None of the run's 3.1 million clear faults was lost. On average, 0.2% of a window's alerts were false.
+
+| | core-seconds for a calm window, in all | most memory of one, when calm | with storms and failures |
+| --- | --- | --- | --- |
+| Voters | 12 | 1.9 GiB | 3.6 GiB |
+| Mergers | 33 | 530 MiB | 840 MiB |
+
+At this size, voters of 2 cores are slow after an outage or a storm on every line. For a minute after either, or a start, they wait longer for a silent leader: about 1.5 s, or 0.5 s at the full size.
+On one machine, three such voters [kept their leader](pauses-and-elections.md) through storms and the return from a power cut, and took up to 4.1 GiB.

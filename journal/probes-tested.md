@@ -31,7 +31,7 @@ A member that waits for its turn in an outage sees only the end of the next paus
 My first guess was that a hint failed to renew the doubt. That was so, and is mended, but it changed next to nothing.
 
 With pollers the cause is another. A p-value short of 1e-12 passes a line that does not alert, and one member's hint now stops the alert.
-These are 20 faults of 30% loss at a poll a minute (`lab/scoreboard --quick --lines 320 --seed 12 --polls 1m`).
+These are 20 faults of 30% loss at a poll a minute (`audit/scoreboard --quick --lines 320 --seed 12 --polls 1m`).
 
 | option | delay, no liars | missed beside hiders | healthy beside hiders | the same, for a flapping line |
 | --- | --- | --- | --- | --- |
@@ -48,7 +48,7 @@ Withholding only the p-values over 1e-9 or 1e-10 cost delay and gained little. K
 They need no real loss to alert: the trains that measure them use up their answers. A train that meets the start of a period then finds no limit, and member after member goes at full speed for good.
 So a limited modem that twice returns from a short silence gets no train for a day. If it does so in successive minutes, its checks outlast a minute.
 
-| `lab/scoreboard --seed 102 '^probe-long'` | false incidents seen | false lines in a million | why not |
+| `audit/scoreboard --seed 102 '^probe-long'` | false incidents seen | false lines in a million | why not |
 | --- | --- | --- | --- |
 | Before | 14 | 67 | |
 | Long checks after one return | 8 | 79 | |

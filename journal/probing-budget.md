@@ -3,7 +3,7 @@
 **Problem.** Each of a line's 21 collectors pinged it every second. Many modems answer only 1, 5 or 10 pings a second, so the committee
 caused the loss that it reported. It was also 42 million probes a second at full size.
 
-All figures are on the made-up network of `lab/probing/access`, whose shares are estimates. `simulate` runs the product's prober, test and rule on it in simulated
+All figures are on the made-up network of `audit/probing/access`, whose shares are estimates. `simulate` runs the product's prober, test and rule on it in simulated
 time, and `live` runs real collectors on it through a TUN device. Tuning used seeds 1 and 7. [The manual](../lab/probing/README.md) has the final figures, from other seeds.
 
 With `live --lines 400 --seed 602`, the release 0.4.0 had a mean FDP of 74%: 2,755 of 3,961 alerts were false, and 1.8% of healthy lines were blind.

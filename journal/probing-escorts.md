@@ -2,7 +2,7 @@
 
 **Problem.** [Limited modems](probing-limited.md) left six known issues. The worst was that partial loss there never alerted, since anybody's pings can cause it.
 
-Figures are from `lab/probing/committee`, in simulated time, with 21 members unless stated. Tuning used seed 7, the tests' seeds, and 81304 for trials. A modem "5, 20" answers 5 pings a second and saves 20.
+Figures are from `audit/probing/committee`, in simulated time, with 21 members unless stated. Tuning used seed 7, the tests' seeds, and 81304 for trials. A modem "5, 20" answers 5 pings a second and saves 20.
 
 ## The rule
 

@@ -2,7 +2,7 @@
 
 **Problem.** [Volleys](probing-volleys.md) left six known issues on modems that limit pings. Four are now fixed, one is narrower, and one is a limit.
 
-All figures are from `lab/probing/committee`, in simulated time, on 20 lines with 21 members unless stated. Tuning used seeds 1 to 7. The figures are from seed 921, before and after.
+All figures are from `audit/probing/committee`, in simulated time, on 20 lines with 21 members unless stated. Tuning used seeds 1 to 7. The figures are from seed 921, before and after.
 A modem "5, 20" answers 5 pings a second and saves 20 answers.
 
 ## Outages are not partial loss

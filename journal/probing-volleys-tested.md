@@ -12,7 +12,7 @@ After 80 s, `inventory put` gave seven lines new addresses and added six. The li
 - With 21 members, a line whose new address led to a modem that answers 1 a second alerted for five windows. That is the known issue of a swapped modem. It needed no burst of loss, since all members try a new address at once.
 - With 21 members, a line that lost 30% when it was added read as healthy for minutes. So did one with 30% loss on a limited modem.
 
-The figures below are from `lab/probing/committee`, with 21 members.
+The figures below are from `audit/probing/committee`, with 21 members.
 
 ## A line that is lossy when it is added
 

@@ -3,7 +3,7 @@
 **Problem.** [The budget of probes](probing-budget.md) left seven wrong answers. Three had one cause: a member could not tell loss that pings had caused from loss that a fault had.
 It believed its last train, and asked again only in its slot of the calendar, up to 11 minutes after it had begun to alert. A new line waited as long for its first train.
 
-All figures are from `lab/probing/committee`, in simulated time. Tuning used seeds 1, 5 and 7. [The manual](../lab/probing/README.md) has the final figures, from other seeds.
+All figures are from `audit/probing/committee`, in simulated time. Tuning used seeds 1, 5 and 7. [The manual](../lab/probing/README.md) has the final figures, from other seeds.
 
 ## The rule
 

@@ -55,7 +55,7 @@ With seed 7311, against 0.4.0, before spans and shared probes were added:
 
 | | 0.4.0 | now |
 | --- | --- | --- |
-| Failing cases of `lab/trial`, of 2,510 | 752 | 737 |
+| Failing cases of `audit/trial`, of 2,510 | 752 | 737 |
 | Stories newly invalid, or slower | | None. Three cable stories gained 0.4 to 0.8 points. |
 | The 387 drills | | The same output |
 | 3,500 lines of 5 metrics at 1 Hz in simulated time, % of a core, three runs | 0.47 to 0.52 | 0.48 to 0.63 |

@@ -10,7 +10,7 @@ That bound is a guess: turns are then at most 8.5 s apart. Larger committees wer
 
 ## Options
 
-Each run has 20 lines in `lab/probing/committee`, with 3, 5 and 7 members, and modems that answer 25 in 5 s, 20 or 100 in 10 s, and 60 or 120 in a minute.
+Each run has 20 lines in `audit/probing/committee`, with 3, 5 and 7 members, and modems that answer 25 in 5 s, 20 or 100 in 10 s, and 60 or 120 in a minute.
 After 7 to 11 minutes each line has a minute of 40% loss, as in `periodicRun`. These are the verdicts from 10 to 30 minutes after that began, of 36,000, on seed 161.
 
 | option | false alerts | why it lost |

@@ -48,3 +48,4 @@ Those are single runs of `go test -run - -bench 'Rank|DegradedPorts' ./internal/
 ## Nokia's causes
 
 I looked again, and found no MIB or manual of Nokia's. Two programs by others read the same object, `637.61.1.35.10.4.1.8`. One takes 12 for a dying gasp, and the other for a line that is up. A wrong code for power would hide broken fibres, so the profiles still have none.
+A third search found Nokia's YANG namespaces in others' tools, but no model or MIB for ONTs.

@@ -31,6 +31,6 @@ A lone series on such a small, young collector needs 16 polls for a fall of 4 dB
 
 With runs of 10, one healthy window in ten is still blind, as the link's state changes hands.
 
-    lab/scoreboard/compare BEFORE --quick --seed 7411 '^cable|^link|^counter|^gauge'
+    audit/scoreboard/compare BEFORE --quick --seed 7411 '^cable|^link|^counter|^gauge'
 
 No p-value differed in its 40 rows. It has no such feeds, so that only shows that ordinary ones are untouched.

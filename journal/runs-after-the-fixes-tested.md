@@ -13,7 +13,7 @@ Its p-values are simulated, so it says nothing about the collector's test.
 
 ## The scoreboard
 
-At 674782a2, on an unused seed: `go run ./lab/scoreboard --quick --lines 192 --liars none --polls 1m,5m,15m --seed 7731`.
+At 674782a2, on an unused seed: `go run ./audit/scoreboard --quick --lines 192 --liars none --polls 1m,5m,15m --seed 7731`.
 For a million lines it gave 740 false incidents and 147 missed faults a day, with 22 false lines and 3,985 blind ones. **The FDP was 6.5%, which is over the bound.**
 Deep dips, steps and decays of DSL margins, and delays' daily cycles, cause nearly all of it. Most of those rest on 2 to 7 incidents each. [The earlier figures](scoreboard.md) are of all polls, and cannot be compared with these.
 

@@ -3,7 +3,7 @@
 **Problem.** At least a dozen known issues were the price of an earlier fix. Each side of a trade had a test, and nothing weighed the two.
 The probing lab also excused any alert for 2 minutes after a repair, and the trial used made-up names that no profile knew.
 
-**Choice.** [The scoreboard](../lab/scoreboard/README.md) plays the trial's stories under real names, and the probing lab's committees, and scales both to a million lines.
+**Choice.** [The scoreboard](../audit/scoreboard/README.md) plays the trial's stories under real names, and the probing lab's committees, and scales both to a million lines.
 It calls the test in its own process. Members that share a poller share one test, so three days of a committee take seconds. Another commit is scored by laying today's stories over it.
 
 **Wrong guesses.** Alerts that outlast a repair were at first scaled by lines. The runs have hundreds of times as many faults as a network, so that overstated them as much. They are now scaled by faults.
@@ -11,7 +11,7 @@ An alert that came back after a blind stretch was counted as a new incident, tho
 
 ## Results
 
-`lab/scoreboard/compare 66aeeab5 --seed 102`, at 2d659c54. No change had been tuned on that seed. Each build took about 31 core-minutes. Each cell gives the release, and then that commit, for a million lines.
+`audit/scoreboard/compare 66aeeab5 --seed 102`, at 2d659c54. No change had been tuned on that seed. Each build took about 31 core-minutes. Each cell gives the release, and then that commit, for a million lines.
 
 | liars | false incidents a day | false lines | blind lines | missed faults a day | delay | faults' time that reads healthy |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -11,10 +11,10 @@ In each, the test either learnt the fault or stopped adding up its evidence. Eac
 | 8% loss | A fourth count, against 3%, with fast probes while it shows a sign | Chosen. 27 of 27 lines alert, against 6. None of 30 polled lines at 3% does. |
 | A decay | Bound the drift by the line's whole noise bound | At slow polls the decay was learnt as noise, and the bound grew with it. |
 | | Two tolerances from the level at warm-up | Chosen. Light alerts about 6 dB down. A gauge that is not in decibels is bound only if most lines keep their level, since a temperature does not. |
-| A small step | Count the windows past the tolerance, from the level before | One healthy line of `lab/trial` alerted on its daily cycle, at a poll in five minutes. |
+| A small step | Count the windows past the tolerance, from the level before | One healthy line of `audit/trial` alerted on its daily cycle, at a poll in five minutes. |
 | | The same, only at polls under 90 s apart | Chosen. 19 of 20 lines alert within 100 windows at three times the noise. |
 
-**A wrong guess.** That a frozen rate is safe. One line of `lab/trial` had hardly any errors in its first ten spans by chance, and then alerted at its true rate.
+**A wrong guess.** That a frozen rate is safe. One line of `audit/trial` had hardly any errors in its first ten spans by chance, and then alerted at its true rate.
 Learning freely for twenty spans did not cure it. A lone error now counts only after 32.
 
 **Slow polls.** At one poll a minute, 30% loss alerts after 22 minutes, an outage of 60 s in every 300 after 37, and one of 120 s in every 900 after two hours. That is unchanged, since a healthy line may lose 1% of its probes.
@@ -26,7 +26,7 @@ The whole runs are from just before the rule on lone errors.
 
 | | before | after |
 | --- | --- | --- |
-| `lab/trial`: invalid cases | 1 | The same one, and the one that this rule then cured |
+| `audit/trial`: invalid cases | 1 | The same one, and the one that this rule then cured |
 | Its obvious faults that are clear by the fourth window, at ten samples and at one | 97.9%, 83.1% | 97.8%, 83.1% |
 | Drills that are valid, and that meet every target, of 387 | 386, 284 | 386, 284 |
 | Their windows that alert after a repair | 26,179 | 26,127 |

@@ -8,7 +8,7 @@ Signals already learn nothing from such falls. A delay cannot do the same: full 
 
 **The rule.** Learnt spells may delay an alert, but do not show health. A gauge that is twice its tolerance off for two samples in a row and 10 s, and beyond a busy spell, is blind until it alerts. Its baseline learns nothing meanwhile, or its own noise would grow until it covered the fault.
 
-    lab/scoreboard/compare 83d2bcfd --quick --seed 88123 --liars none --polls 10s,1m,5m,15m '^dsl|^cable|^light-(step|dec)|^delay|^probe-delay|^ping'
+    audit/scoreboard/compare 83d2bcfd --quick --seed 88123 --liars none --polls 10s,1m,5m,15m '^dsl|^cable|^light-(step|dec)|^delay|^probe-delay|^ping'
 
 | blind if the p-value is | the young spikes | median delay of a step among downloads, at polls of 10 s |
 | --- | --- | --- |

@@ -21,7 +21,7 @@ Three aggregators watched 300,000 lines in windows of 3 s. Every third window ha
 
 **A far-off gauge read healthy between slow polls.** At polls of a minute it was blind for 15 minutes, and then had its first suspect p-value. Between polls a verdict counts only as far as the one before it, which was the excused one. So the line read healthy for five windows. It is now blind in those.
 
-    lab/scoreboard/compare COMMIT --quick --seed 77431 --liars none --polls 10s,1m,5m '^dsl|^light-step|^delay'
+    audit/scoreboard/compare COMMIT --quick --seed 77431 --liars none --polls 10s,1m,5m '^dsl|^light-step|^delay'
 
 One row of 30 changed. For a delay's step at polls of a minute, the time that reads healthy fell from 0.67% to 0.58%. No false incident, miss or median delay changed.
 

@@ -60,7 +60,7 @@ Every line has a harmless burst of 4 s once in 500 s, which is outside the state
 | The same, as soon as one other line has lost them | 243, 77 | 328, 88 | 175, 80 | 55, 13 | 7, 3 |
 
 The last would let one blip slow every dead line for an hour or more. Counting bursts of up to 14 let flapping lines excuse each other: 360 of 400 outages were timely in a drill, and not 374.
-So did lossy lines, while slow polls counted and no answers had to follow: in `lab/trial`, 59% of the windows with heavy loss alerted, and not 64%.
+So did lossy lines, while slow polls counted and no answers had to follow: in `audit/trial`, 59% of the windows with heavy loss alerted, and not 64%.
 
 What is left is a limit. Nine lost probes after nothing but answers are a dead line, or the collector's first long burst. Ten lines need about five minutes to show their bursts, and two need 25.
 A missed dead line is worse than a short false alert, so it alerts: `TestLimitTheFirstLongBurstOfAFewLinesAlerts`.

@@ -12,7 +12,7 @@
 | A counter that restarts under an idle one's number | Blind until it rises, or is accepted |
 | A sender of deltas that restarts on its beat | Traffic no longer alerts. Errors still do: real floods are reckoned over 10,000 times as common. |
 
-By the [scoreboard's frequencies](../lab/scoreboard/README.md#frequencies), the third and fourth remove 0.04 false incidents a day from a million lines, and turn 0.006 faults blind.
+By the [scoreboard's frequencies](../audit/scoreboard/README.md#frequencies), the third and fourth remove 0.04 false incidents a day from a million lines, and turn 0.006 faults blind.
 In `lab/detectors calibrate --lines 1000 --seed 5151 --noise error-counter`, healthy windows at 1e-12 fell from about 2,000 to none.
 
 **What failed.** A gauge that had added up for 24 polls was at first read as a counter by itself. The scoreboard's mirror, a real climb, then read healthy for up to 88% of its time, and alerted after its repair.

@@ -1,6 +1,6 @@
 # Traffic is use, and only its fall is a fault
 
-**Problem.** A household's first surge alerted, and so could the end of a long download, for hours. The [scoreboard](../lab/scoreboard/README.md) also found two faults that no test had.
+**Problem.** A household's first surge alerted, and so could the end of a long download, for hours. The [scoreboard](../audit/scoreboard/README.md) also found two faults that no test had.
 At polls of 5 minutes a trunk's daily cycle alerted, and a fall to a tenth read healthy every time: the baseline lags by two hours there, so the cycle passes for noise as large as the level.
 
 **Choice.** With no stated `bad` or `tolerance`, a rise is no fault. Among households only a stop alerts, and any other fall that would is blind.

@@ -7,7 +7,7 @@ A review of 4fb5333 found 29 promises that its manual had narrowed. This is what
 | Decided once | Holds while under half of the voters have lost data. No replicated log can do more. Whole folders that all go back are listed. |
 | The promises hold through any crash or clock | The same limit. Two wrong clocks of five are now tested. |
 | At most 5% false alerts | Needs valid p-values, and so a statement of what is healthy. The made-up lines that broke it pass. The false alerts that remain are listed. No real carrier's lines were tried. |
-| Healthy lines get valid p-values | Restored for all stories of `lab/trial` on the seed in CI. One story fails on one other seed. |
+| Healthy lines get valid p-values | Restored for all stories of `audit/trial` on the seed in CI. One story fails on one other seed. |
 | Published in 15 s, or deferred | Without a majority nothing can be committed, so the label must come afterwards. Labels that are read late are listed. |
 | A tenth of the collectors may lie | No placement with committees of 21 withstands an attacker who knows it. |
 | Liars cannot hide outages | Holds for clear faults. A weak fault is near the threshold, where the loss of any vote can decide. |

@@ -245,3 +245,25 @@ My wrong guess was that the dials were the whole cause, as they were at a third 
 Before the outage, its two storms took 2.1 and 2.4 s, and calm windows 0.59 to 0.72 s.
 
 A tester then showed that the pause broke a promise: if the cluster returned while three owners stayed cut off, their collectors took 11 to 25 s to try again, and not 2. So the two nearest aggregators are now tried as before, and only those beyond wait. Voters are among those, where mergers carry the links. That last form has not run on separate machines.
+
+## The outage at the large size, a third time
+
+The question: now that long lists, missed windows and incidents wait while a set is due, and again once collectors no longer all dial the first voter, how soon after its voters' return does the large size publish again? One machine showed the gain with far fewer links. Only separate machines have 120,000 collectors' dials beside voters of 2 cores.
+
+The set-up and the flags were as before, with a new seed for each run. In each, one site was killed for 25 s just after a storm's close. Later all voters were killed for 40 s, with a storm in the outage and another 22 s after it. Each build ran once, on different machines.
+
+| | long lists and missed windows give way | 9d08866f, with [the rest](the-present-goes-first.md) |
+| --- | --- | --- |
+| From the voters' start to a leader | 6 s | 7 s |
+| Deferred windows that closed after their start | 6 | None |
+| The sets after that start | Deferred, 12.5 s, 14.3 s, then five deferred | 14.3 s, 5.4 s, 3.6 s for the storm, 0.85 s |
+| Storms, for one machine's slowest reader | 2.7, 3.1, 2.7 and 2.7 s | 2.1, 2.3, 3.1, 2.3 and 2.3 s |
+| The storm with a site lost | 6.5 s | 6.2 s |
+| Calm windows, but for the three after that loss | 0.60 to 0.99 s | 0.58 to 1.2 s |
+| A voter's most memory | 2.6 GiB | 2.35 GiB |
+
+In the first, the leader's machine had no idle time for 75 s. A thousand collectors a second dialled it, since every collector's search for a second aggregator began at the first seed. That was the main cause, and one machine's runs could not show it.
+
+The first live set still takes 14 s, where the aim is 5. Its window closed 2 s after the voters' start. They took 3 to 6 s to open their stores and 1 s to elect, and the leader had most views 2 s later. It then waited 7 s more, for the last of the returning collectors.
+
+The scorer was stopped before it had printed its result, so there is no table of phases. Its rows show no clear fault lacking from a published window. Whether the deferred windows' addenda got all of theirs was not checked.

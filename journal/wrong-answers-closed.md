@@ -27,7 +27,7 @@ What tells a row from spikes is its exact beat. Five far-off readings on a beat 
 
 Trains of delays may now be rows too, but for their first ping. A fault there is a limit.
 
-    lab/scoreboard/compare BEFORE --quick --seed 60317 --liars none --polls 1s,10s,1m,5m '^dsl|^cable|^light|^delay|^ping|^gauge'
+    audit/scoreboard/compare BEFORE --quick --seed 60317 --liars none --polls 1s,10s,1m,5m '^dsl|^cable|^light|^delay|^ping|^gauge'
 
 Before that last change, false incidents, misses and delays stayed as they were in all 84 rows. Healthy blind lines rose by 0.03 in a million, of 353.
 After it, on seed 60523, no p-value differed in 8 rows at 10 s and a minute. They include the cable's, which had most of that rise.

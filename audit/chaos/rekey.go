@@ -8,7 +8,7 @@ import (
 	"github.com/quorvet/quorvet/audit/check"
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // overlap outlasts any request that a recorder began with an old token.
@@ -54,7 +54,7 @@ func (r *run) duringFault(name string, args ...string) bool {
 
 // access returns what the folder now gives a reader.
 func (r *run) access() client.Config {
-	access, err := r.cluster.Access(identity.Reader)
+	access, err := r.cluster.Access(principal.Reader)
 	r.must(err)
 	return access
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/quorvet/quorvet/audit/rig"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 )
@@ -136,7 +137,7 @@ func (r *run) create() (err error) {
 	r.cluster, err = cluster.Create(cluster.Config{
 		Binary: r.program(), Dir: r.Dir, Cores: 2, Earlier: r.scenario.upgrades,
 		Options: folder.Options{
-			Inventory: placement.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
+			Inventory: topology.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
 			Aggregators: r.public[:aggregators], Window: window, PerLine: perLine,
 		},
 		Flags: func(node int) []string { return []string{"--listen", private[node]} },

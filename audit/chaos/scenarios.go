@@ -11,7 +11,7 @@ import (
 	"github.com/quorvet/quorvet/audit/check"
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // A scenario is played in rounds: some ordinary acts, and then its own.
@@ -129,7 +129,7 @@ func (r *run) awaitWarnings(wrong ...int) {
 
 // lateEpoch keeps the news of an epoch's first window from the collectors, and takes the majority until well after it.
 func (r *run) lateEpoch() {
-	access, err := r.cluster.Access(identity.Operator)
+	access, err := r.cluster.Access(principal.Operator)
 	r.must(err)
 	operator, err := client.New(access)
 	if r.must(err); err != nil {

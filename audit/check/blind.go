@@ -7,7 +7,7 @@ import (
 	"github.com/quorvet/quorvet/audit/record"
 )
 
-// That reports can have gone astray does not excuse every blind line. This file holds each cause to its cost in docs/guarantees.md.
+// That reports can have gone astray does not excuse every blind line. This file holds each cause to its cost in docs/reference/failures.md.
 
 const (
 	// searching is how long collectors that are cut from their owners may take to find an aggregator.

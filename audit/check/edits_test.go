@@ -105,6 +105,9 @@ func TestAnEditIsInForceWithinThreeWindows(t *testing.T) {
 	expect(t, edited(t, 0, put("x", last-1, 200, "new"), retire(last-1)))
 	expect(t, edited(t, 0, put("x", last-2, 200, "new")), InForce)
 	expect(t, edited(t, 0, retire(last-2)), InForce)
+	later := retire(last - 2)
+	later.FirstWindow = last + 1
+	expect(t, edited(t, 0, later), InForce) // With no restore, its answer is no excuse.
 }
 
 // The victim's window is in an edit that has added a line in front of the others. Only the liar has heard of that.

@@ -25,13 +25,23 @@ func (c *checker) presence(line string, window int64) presence {
 	state := presence(one(c.founded[line].Line != ""))
 	for _, e := range c.edits[line] {
 		switch made := presence(one(e.row(line).Line != "")); {
-		case e.confirmed != record.Never && window >= c.LastClosed(e.confirmed.Add(c.slack))+inForce:
+		case e.confirmed != record.Never && window >= c.inForceFrom(e):
 			state = made
 		case window >= cmp.Or(e.FirstWindow, c.LastClosed(e.Began.Add(-c.slack))+1) && state != made:
 			state = uncertain
 		}
 	}
 	return state
+}
+
+// inForceFrom returns the first window that must have a confirmed edit. A restore loses the window that is open, and perhaps the next,
+// and no edit can change the one that is decided next. So an answer may name the second window after those, and is held to it.
+func (c *checker) inForceFrom(e *edit) int64 {
+	usual := c.LastClosed(e.confirmed.Add(c.slack)) + inForce
+	if e.FirstWindow == usual+1 && c.lost(e.FirstWindow-2, recordStage) {
+		return e.FirstWindow
+	}
+	return usual
 }
 
 // mayBeEdited reports whether a window may have other lines than the one before.

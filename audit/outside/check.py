@@ -18,11 +18,12 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
-from check_people import PeopleChecker
+from check_annex import AnnexChecker
+from check_failures import FailureChecker
 from liar import METRIC
-from record import OUTAGES, PARTS, Json
+from record import ANNEX, OUTAGES, PARTS, Json
 from rig import alerting
-from world import CALM_START, FAULTY_DBM, HEALTHY_DBM, SURE
+from world import CALM_START, FAULTY_DBM, HEALTHY_DBM, OFF_DBM, PORT_STEP_DB, SURE
 
 ALPHA = 0.05
 OMITTED_AT_ZERO = {"off_lines": 0, "place_alerts": 0}  # by a summary, and not by its window
@@ -34,7 +35,7 @@ def digest(head: str, answer: Json, lines: Iterable[str]) -> str:
     return hashlib.sha256("".join(row + "\n" for row in [head, *rows]).encode()).hexdigest()
 
 
-class Checker(PeopleChecker):
+class Checker(AnnexChecker, FailureChecker):
     def e_value(self, p: float) -> float:
         """The default calibrator of internal/model/fdr, for a few thousand lines at most. It is good to about a tenth."""
         lines = self.o["lines"]
@@ -56,7 +57,7 @@ class Checker(PeopleChecker):
             allowed = {"evidence": [410], "windows": [410], "graph": [429]}.get(re.split("[/?]", r["path"])[0], [])
             self.expect(r["code"] in (200, 404, 503, 0, -1, *allowed), "A3 statuses", r["path"], self.text[r["sha"]])
             match = re.fullmatch(r"windows/(\d+|latest)(/[a-z]+|)", r["path"].split("?")[0])
-            if match and match[2] in PARTS and (r["code"] == 200 or (r["code"] == 404 and match[1] != "latest")):
+            if match and match[2] in PARTS + ANNEX and (r["code"] == 200 or (r["code"] == 404 and match[1] != "latest")):
                 key = (self.body(r)["window"] if match[1] == "latest" else int(match[1]), match[2])
                 reads.append((r, *key))
                 if r["code"] == 404:
@@ -75,7 +76,7 @@ class Checker(PeopleChecker):
 
     def check_gone(self) -> None:
         for r in self.events["read"]:
-            if r["code"] == 410 and (match := re.fullmatch(r"windows/(\d+)(/[a-z]+|)", r["path"])) and match[2] in PARTS:
+            if r["code"] == 410 and (match := re.fullmatch(r"windows/(\d+)(/[a-z]+|)", r["path"])) and match[2] in PARTS + ANNEX:
                 w, seen = int(match[1]), self.first.get((int(match[1]), match[2]), {"ended": math.inf})["ended"]
                 lost = any(backup < seen and restore < r["ended"] and self.close(w) < restore + 60 for backup, restore in self.restores)
                 self.expect(lost or self.expired(w, r["ended"]), "O3 O9 only what is lost or expired is gone", r["path"], w)
@@ -171,11 +172,20 @@ class Checker(PeopleChecker):
         if kind != "probed" and line[-1] in "01" and well > CALM_START * self.o["window"] and not self.near(w, 45 * self.o["window"], 11):
             self.expect(state != "blind" or line in self.get(w, "/undecided")["lines"], "C2 D5 liars blind no healthy line", line, w)
 
+    def check_lost_light(self) -> None:
+        """Collectors that have never failed have no cause to give up on a fault that they have been fed throughout."""
+        for c in (c for c in self.setup["committees"] if c["kind"] == "fed" and "rotate" not in self.o["faults"]):
+            troubled = min((f["t"] for f in self.faults if set(f["nodes"]) & {*c["honest"], *c["relays"]}), default=math.inf)
+            for w in (w for w in self.whole() if self.close(w) + 11 < troubled and not self.near(w, 15, 11)):
+                lately, undecided = range(w - 10, w + 1), self.get(w, "/undecided")["lines"]
+                for line in (line for line in c["lines"] if all(self.world.dim("fed", line, v) for v in lately) and self.told(c["honest"], line, lately)):
+                    self.expect(self.states(w).get(line) == "alert" or line in undecided, "D14 lost light alerts for as long as it lasts", line, w)
+
     def check_storms_page(self, states: dict[int, dict[str, str]]) -> None:
         for e in self.events["pager"]:
             now = int((e["t"] - self.o["lag"]) / self.o["window"]) - 1
             if e["code"] == 200 and all(w in states for w in range(now - 9, now + 1)) and not any(
-                    f["group"] in (*OUTAGES, "committee", "collectors") for f in self.near(now, 10 + 10 * self.o["window"], 1)):
+                    f["group"] in (*OUTAGES, "committee", "minority", "collectors") for f in self.near(now, 10 + 10 * self.o["window"], 1)):
                 down = [line for line, c in self.committee.items() if line[-1] not in "89" and all(
                     states[w].get(line) == "alert" and self.world.down(c["kind"], line, w) for w in range(now - 9, now + 1))]
                 live = [i for i in self.body(e)["items"] if i["kind"] == "fault"]
@@ -243,8 +253,8 @@ class Checker(PeopleChecker):
         for _, body in self.answers("report") if not self.o["retain"] else []:
             for row in (row for row in body["items"] if row["place"]["line"][-1] != "8"):
                 spent = Counter(histories[row["place"]["line"]].get(w) for w in self.windows)
-                self.expect([row[f"{name}_seconds"] / self.o["window"] for name in ("faulty", "unmeasured", "healthy")]
-                            == [spent["alert"], spent["blind"] + spent["unwatched"], spent[None]], "I13 report", row, spent)
+                self.expect([row[f"{name}_seconds"] / self.o["window"] for name in ("faulty", "unmeasured", "off", "healthy")]
+                            == [spent["alert"], spent["blind"] + spent["unwatched"], spent["off"], spent[None]], "I13 report", row, spent)
         for r, body in self.answers(r"incidents\?line="):
             if (line := re.split("[=&]", r["path"])[1])[-1] != "9":
                 kind = self.committee[line]["kind"]
@@ -258,9 +268,6 @@ class Checker(PeopleChecker):
         for _, body in self.answers(r"incidents\?limit") if self.world.once_within else []:
             self.expect(all(i["state"] != "open" for i in body["items"]), "I4 incidents end", [i for i in body["items"] if i["state"] == "open"])
 
-    def whole(self) -> list[int]:
-        return [w for w in self.windows if all((w, part) in self.first for part in PARTS)]
-
     def check_other_forms(self) -> None:
         whole = set(self.whole())
         listed = [item for _, body in self.answers(r"windows\?") for item in body["items"]]
@@ -271,13 +278,14 @@ class Checker(PeopleChecker):
                             "B1 summaries agree", summary)
         for r, body in self.answers(r"windows/\d+/lines"):
             if (w := int(r["path"].split("/")[1])) in whole and body["late_complete"] and not self.undone(self.first[w, "/late"]["ended"]):
-                told = {item["line"]: "alert" if item["state"] in ("alert", "late") else "blind" for item in body["items"]}
+                told = {item["line"]: {"alert": "alert", "late": "alert", "off": "off"}.get(item["state"], "blind") for item in body["items"]}
                 self.expect(told == self.states(w) and len(told) == len(body["items"]), "B1 a window's lines agree", w)
         for _, body in self.answers("network"):
             if (w := body["window"]) in whole:
                 total, states = body["whole"], Counter(self.states(w).values())
                 self.expect(self.get(w)["alert_count"] <= total["faulty_lines"] <= states["alert"]
-                            and total["faulty_lines"] + total["blind_lines"] == states.total(), "A1 the network agrees", total, states, w)
+                            and total["faulty_lines"] + total["blind_lines"] == states["alert"] + states["blind"]
+                            and total["off_lines"] == states["off"], "A1 the network agrees", total, states, w)
 
     def check_views(self) -> None:
         for _, body in self.answers("evidence"):
@@ -293,7 +301,10 @@ class Checker(PeopleChecker):
         for _, body in self.answers("graph"):
             for series in body["series"]:
                 self.expect(series["metric"] != "invented", "I12 liars add no metric", body["line"])
+                kind = self.committee[body["line"]]["kind"]
                 least = (FAULTY_DBM if body["line"][-1] == "5" else HEALTHY_DBM) - 0.11
+                least -= PORT_STEP_DB * bool(self.world.port_fall(kind, body["line"]))
+                least = OFF_DBM if self.world.household(kind, body["line"]) else least
                 for point in series["points"] if series["metric"] == METRIC else []:
                     self.expect(point["value"]["max"] >= least and point["value"]["min"] <= HEALTHY_DBM + 0.11,
                                 "I12 a graph holds an honest value", body["line"], point)
@@ -317,17 +328,16 @@ class Checker(PeopleChecker):
         self.check_late_so_far()
         self.check_addenda()
         self.check_lines()
+        self.check_lost_light()
         self.check_views()
         self.check_people()
+        self.check_annex()
+        self.check_failures()
         self.expect(not self.end["verify"] and not self.end["dead"], "A4 verify passes, and no process died", self.end)
         self.expect("granted" not in self.end.get("renewals", {}), "S7 forged renewals are refused")
         print(f"{len(self.windows)} windows,", {kind: len(self.events[kind]) for kind in ("fault", "read", "change", "stall")},
               sum(self.end["lies"].values()), "lying frames")
-        print("held:", {rule: count for rule, count in sorted(self.counts.items()) if rule not in self.found})
-        for rule, details in sorted(self.found.items()):
-            title = f"{'' if rule.startswith('NOTE') else 'BROKEN '}{rule}: {len(details)} of {self.counts[rule]}"
-            print(title, *(detail[:400] for detail in details[::math.ceil(len(details) / examples)]), sep="\n    ")
-        return any(not rule.startswith("NOTE") for rule in self.found)
+        return self.report(self.folder, examples)
 
 
 if __name__ == "__main__":

@@ -15,9 +15,9 @@ from collections.abc import Iterator
 from functools import partial
 from typing import Any
 
-from liar import Liar
+from liar import ANNEX_LIES, LIES, Liar
 from people import People
-from record import PARTS
+from record import parts
 from rig import ALERTMANAGER, BINARY, MODEMS, Answer, Client, Cluster, Node, each, keep_reporting, main, sleep_until, spawn, until
 from world import HARMLESS_LOSS_PERCENT, LOSS_PERCENT, World
 
@@ -36,6 +36,7 @@ class Load:
         self.roles: dict[str, str] = {}
         self.relays = [f"r{100 + i}" for i in range(options.relays)]
         self.stopping = self.done = False
+        self.parts = parts(vars(options))
         self.newest = self.archived = 0
         self.turns, self.honest = threading.Semaphore(CHANGERS), list[list[str]]()
         cluster.aggregator_flags = ["--alertmanager", "http://" + ALERTMANAGER]
@@ -80,7 +81,9 @@ class Load:
     # Collectors and modems
 
     def content(self, name: str, window: int, lines: list[str]) -> dict[str, Any]:
-        return {"p": {line: p for line in lines if (p := self.world.p(name, line, window)) < 0.01}}
+        off = [line for line in lines if self.world.off("json", line, window)]
+        outliers = {line: p for line in lines if line not in off and (p := self.world.p(name, line, window)) < 0.01}
+        return {"p": outliers} | ({"off": off} if off else {})
 
     def start(self, who: Node) -> None:
         self.c.start(who, *(["--probe", "icmp"] if self.roles.get(str(who)) == "probed" else []))
@@ -130,7 +133,7 @@ class Load:
         while not self.done:
             window = max(self.world.first, self.newest + 1 - int(pick.expovariate(0.15)))
             line = f"L{10 * pick.randrange(self.o.lines // 10) + pick.choice([3, 5, 5, 7, 0])}"
-            paths = [f"windows/{window}{part}" for part in (*PARTS, "/late/so-far", "/late/so-far", "/summary", "/lines?limit=10000")]
+            paths = [f"windows/{window}{part}" for part in (*self.parts, "/late/so-far", "/late/so-far", "/summary", "/lines?limit=10000")]
             paths += [f"windows/{max(self.world.first, window - pick.randrange(90))}/late/{pick.choice(['so-far', 'addendum'])}",
                       "inventory?line=L0", "network?region=north&limit=1000", "windows?late=true&limit=40"]
             paths += ["windows/latest", "windows/latest/set"] + [f"evidence?line={line}&window={window}"] * 4
@@ -141,15 +144,18 @@ class Load:
     def archive(self) -> None:
         """Reads each part of each window once, before it can expire or be lost."""
         client, window, due = Client(self.c, "reader"), self.world.first, list[str]()
+        resting: dict[str, float] = {}  # An addendum can be open for minutes.
         while not self.done:
-            due += [f"windows/{w}{part}" for w in range(window, self.newest + 1) for part in (*PARTS, "/late/addendum")]
+            due += [f"windows/{w}{part}" for w in range(window, self.newest + 1) for part in (*self.parts, "/late/addendum")]
             window, node, backlog = max(window, self.newest + 1), random.choice(self.c.voters), list[int]()
             for path in list(due):
-                if "/late" in path and int(path.split("/")[1]) in backlog:
+                if "/late" in path and int(path.split("/")[1]) in backlog or time.time() < resting.get(path, 0):
                     continue
                 if (a := self.read(client, node, path)).code in (200, 410):
                     if a.json.get("final", True):
                         due.remove(path)
+                    elif time.time() > self.c.close_of(a.json["window"]) + 30:
+                        resting[path] = time.time() + 6
                 elif a.code == 404:
                     backlog = a.json.get("backlog", backlog)
                 else:
@@ -162,6 +168,12 @@ class Load:
         """Keeps a change from overlapping a backup, so that the record shows which ones a restore undoes."""
         with self.turns:
             yield
+
+    def watch_status(self) -> None:
+        client = Client(self.c, "operator")
+        while not self.done:
+            self.read(client, random.choice(self.c.voters), "status")
+            time.sleep(1)
 
     def watch_machine(self) -> None:
         """Notes this script's own stalls, so that the cluster is not blamed for them."""
@@ -176,6 +188,10 @@ class Load:
     def victims(self, group: str, pick: random.Random) -> list[Node]:
         if group == "relay":
             return [pick.choice(self.relays)]
+        if group == "merger":
+            return [pick.choice(self.c.mergers)]
+        if group == "minority":
+            return [pick.choice(members) for members in self.honest]
         if group in ("committee", "honest"):
             members: list[Node] = list(pick.choice(self.honest))
             return members if group == "committee" else [pick.choice(members)]
@@ -193,7 +209,9 @@ class Load:
 
     def fault(self, pick: random.Random, group: str, how: str) -> None:
         c, nodes, number = self.c, self.victims(group, pick), pick.getrandbits(48)
-        seconds = pick.choice(self.o.absences if group in ("one", "few", "collectors", "relay") else self.o.outages)
+        seconds = pick.choice(self.o.absences if group in ("one", "few", "collectors", "relay", "merger") else self.o.outages)
+        if group == "most" and self.o.longest_outage:
+            seconds = pick.uniform(2, self.o.longest_outage)
         sleep_until(c.close_of(c.now_window()) + pick.choice([0, 0.005, 0.1, 0.5, c.window - 0.05]))
         self.note("fault", number=number, group=group, how=how, nodes=nodes, seconds=seconds)
         if how == "clock":  # It stays wrong. Only one voter's is at a time.
@@ -232,6 +250,8 @@ class Load:
             each(lambda who: c.narrow(who, 0), nodes)
         elif (group, how) == ("committee", "cut"):
             each(lambda who: self.silence(who, seconds + (seconds > 12) * pick.choice([0, 0, 8, 25])), nodes)
+        elif (group, how) == ("minority", "cut"):
+            each(lambda who: self.silence(who, seconds), nodes)
         elif how == "isolate":
             each(lambda who: c.cut(who, c.names), nodes)
             time.sleep(seconds)
@@ -321,21 +341,26 @@ class Load:
 
     def seat_collectors(self) -> list[Liar]:
         c, liars, kinds, committees = self.c, [], self.o.kinds.split(","), []
+        lies = self.o.lies.split(",") if self.o.lies else LIES + ANNEX_LIES * (self.o.households or self.o.ports)
         for members, kind in zip(c.committees(), kinds, strict=True):
             lines = Client(c, collector=members[0]).call(0, "assignment").json["lines"]
             seated, relays = list(members), self.relays if kind == "fed" else []
             self.random.shuffle(members)
             shares = {relay: [name for name in seated[index::len(relays)] if name in members[self.o.liars:]] for index, relay in enumerate(relays)}
-            committees.append({"kind": kind, "lines": lines, "honest": members[self.o.liars:], "relays": shares})
+            duped = shares.pop(relays[0]) if relays and self.o.false_poller else []
+            honest = [name for name in members[self.o.liars:] if name not in duped]
+            committees.append({"kind": kind, "lines": lines, "honest": honest, "relays": shares})
             if relays:
                 c.start_relays(relays, {c.row(int(line[1:]))["node"] for line in lines})
             for relay, share in shares.items():
                 spawn(c.keep_feeding, relay, self.world.fields, partial(self.relayed, share))
-            self.honest.append(members[self.o.liars:])
+            for relay in set(relays) - shares.keys():
+                spawn(c.keep_feeding, relay, self.world.false_fields)
+            self.honest.append(honest)
             for seat, name in enumerate(members):
                 role = self.roles[name] = "liar" if seat < self.o.liars else kind
                 if role == "liar":
-                    liars.append(Liar(c, name, self.o.seed).start())
+                    liars.append(Liar(c, name, self.o.seed, lies).start())
                 elif role == "json":
                     spawn(keep_reporting, c, name, partial(self.content, name), self.reported)
                 else:
@@ -350,7 +375,7 @@ class Load:
         """Reads everything again from one voter."""
         client, first = Client(self.c, "operator"), self.world.first
         start, end = (time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(w * self.c.window)) for w in (first, last + 1))
-        paths = [f"windows/{window}{part}" for window in range(first, last + 1) for part in (*PARTS, "/late/addendum")]
+        paths = [f"windows/{window}{part}" for window in range(first, last + 1) for part in (*self.parts, "/late/addendum")]
         paths += [path + "limit=10000" for path in (
             "events?after=0&", "silences?all=true&", "inventory?", "incidents?", f"report?by=line&from={start}&to={end}&")]
         for n in range(node, self.o.lines, len(self.c.voters)):
@@ -372,6 +397,7 @@ class Load:
         spawn(self.run_modems)
         liars = self.seat_collectors()
         readers = [spawn(work, i) for i in c.voters for work in (self.follow, self.browse)] + [spawn(self.watch_machine), spawn(self.archive)]
+        readers.append(spawn(self.watch_status))
         await_people, end = self.people.start(), time.time() + self.o.seconds
         self.retain()
         time.sleep(self.o.calm)
@@ -404,9 +430,12 @@ def run(_: bool) -> bool:
     parser.add_argument("--once", action="store_true", help="let no line fail twice, and end with a calm")
     parser.add_argument("--storms", action="store_true", help="let four fifths of the lines fail at once, clearly or weakly")
     parser.add_argument("--loss", action="store_true", help="let some modems lose many pings, and all a few")
+    parser.add_argument("--households", action="store_true", help="let modems lose power, alone and in power cuts")
+    parser.add_argument("--ports", action="store_true", help="let whole ports lose a little light")
+    parser.add_argument("--false-poller", action="store_true", help="feed lies to the first of three relays")
     defaults = {"voters": 5, "mergers": 0, "per-line": 5, "liars": 2, "lines": 240, "seconds": 300, "calm": 55, "seed": 1,
                 "window": 1.0, "lag": 0.0, "kinds": "json,fed,probed", "faults": FAULTS, "meanwhile": "",
-                "retain": 0, "relays": 0, "earlier": "", "people": "editor,responder,operator"}
+                "retain": 0, "longest-outage": 0, "relays": 0, "lies": "", "earlier": "", "people": "editor,responder,operator"}
     for flag, default in defaults.items():
         parser.add_argument("--" + flag, type=type(default), default=default, help=f"default: {default}")
     o = parser.parse_args()

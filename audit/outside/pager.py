@@ -14,7 +14,7 @@ from rig import Cluster, sh, spawn
 
 ALERTMANAGER = shutil.which("prometheus-alertmanager") or "alertmanager"
 ROUTE = Path(__file__).resolve().parents[2] / "deploy/alertmanager/alertmanager.yml"
-HOST, API_PORT, GOSSIP_PORT, HOOK_PORT = "10.77.0.1", 23093, 23193, 23293
+HOST, API_PORT, GOSSIP_PORT, HOOK_PORT = "10.83.0.1", 23093, 23193, 23293
 
 
 @dataclass

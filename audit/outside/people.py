@@ -13,11 +13,11 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from rig import ALERTMANAGER, BINARY, Answer, Client, each, spawn
+from story import UNSURE
 
 if TYPE_CHECKING:
     from load import Load
 
-UNSURE = (0, -1, 503, 504)
 FOLLOWERS = {"windows": "alerts --follow --json", "late": "alerts --follow --late --json", "events": "events --follow --json"}
 FORBIDDEN: list[tuple[str, str, str, object]] = [
     ("reader", "incidents/1/acknowledge", "POST", None), ("responder", "inventory", "PATCH", {"retire": ["L0"]}),

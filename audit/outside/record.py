@@ -3,21 +3,30 @@ from __future__ import annotations
 
 import json
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from findings import Findings
 from rig import alerting
 from world import World
 
 Json = dict[str, Any]
 OUTAGES = ("most", "aggregators", "all", "mergers", "stall")
 PARTS = ("", "/set", "/late", "/blind", "/undecided")
+ANNEX = ("/off", "/places")
 
 
-class Record:
+def parts(options: Json) -> tuple[str, ...]:
+    """The answers that each window of a run has. An earlier release may serve no annex."""
+    return PARTS if options["earlier"] else PARTS + ANNEX
+
+
+class Record(Findings):
     def __init__(self, folder: Path) -> None:
+        super().__init__()
+        self.folder = folder
         self.events: dict[str, list[Json]] = defaultdict(list)
         for row in (folder / "record.jsonl").read_text().split("\n")[:-1]:
             event = json.loads(row)
@@ -35,8 +44,6 @@ class Record:
         self.restores = [(b["t"], r["t"]) for b, r in zip(self.events["backup"], self.events["restore"], strict=True)]
         self.faults += [{"group": "stall", "how": "", "nodes": list(self.roles), "t": s["began"], "end": s["t"]}
                         for s in self.events["stall"]]
-        self.found: dict[str, list[str]] = defaultdict(list)
-        self.counts: Counter[str] = Counter()
         self.first: dict[tuple[int, str], Json] = {}
         self.addenda: dict[int, set[str]] = defaultdict(set)
         for _, body in self.answers(r"windows/\d+/late/addendum"):
@@ -47,10 +54,8 @@ class Record:
         for e in self.events["report"] + self.events["fed"]:
             self.said[e["who"], e["window"]] = self.said.get((e["who"], e["window"]), lists[e["lines"]]) & lists[e["lines"]]
 
-    def expect(self, holds: object, rule: str, *detail: object) -> None:
-        self.counts[rule] += 1
-        if not holds:
-            self.found[rule].append(" ".join(self.story(d) if isinstance(d, int) and d in self.windows else str(d) for d in detail))
+    def describe(self, detail: object) -> str:
+        return self.story(detail) if isinstance(detail, int) and detail in self.windows else str(detail)
 
     def body(self, read: Json) -> Json:
         if read["sha"] not in self.parsed:
@@ -75,7 +80,16 @@ class Record:
 
     def states(self, window: int) -> dict[str, str]:
         alerts = alerting(self.get(window)) | alerting(self.get(window, "/late")) | self.addenda[window]
-        return dict.fromkeys(self.get(window, "/blind")["lines"], "blind") | dict.fromkeys(alerts, "alert")
+        off = self.get(window, "/off")["lines"] if (window, "/off") in self.first else []
+        return dict.fromkeys(off, "off") | dict.fromkeys(self.get(window, "/blind")["lines"], "blind") | dict.fromkeys(alerts, "alert")
+
+    def whole(self) -> list[int]:
+        """The windows of which every part was read."""
+        return [w for w in self.windows if all((w, part) in self.first for part in parts(self.o))]
+
+    def told(self, names: list[str], line: str, windows: range) -> bool:
+        """Whether each of some collectors reported on a line, or was fed it, in each of some windows."""
+        return all(line in self.said.get((name, w), ()) for name in names for w in windows)
 
     def undone(self, done: float, by: float = float("inf")) -> bool:
         """Whether a restore before some time undid what was done at another."""

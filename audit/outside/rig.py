@@ -19,13 +19,13 @@ import traceback
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any, NoReturn, Self
 
 from clocks import SkewedProcess
 
 BINARY = os.environ.get("QUORVET", "quorvet")
 PORT, FEED_PORT, RELAY_PORT, FEED_TOKEN = 21400, 21480, 21481, "a-token-for-the-feeds-of-this-test"
-MODEMS, ALERTMANAGER = "modems", "10.77.0.1:21493"
+MODEMS, ALERTMANAGER = "modems", "10.83.0.1:21493"
 Node = int | str  # An aggregator's index, or the name of a collector or a relay.
 
 
@@ -49,7 +49,7 @@ def main(test: Callable[[bool], bool]) -> NoReturn:
     code = 2
     try:
         sh("ip link set lo up; ip link add br0 address 02:00:00:00:00:01 type bridge;"
-           "ip addr add 10.77.0.1/24 dev br0; ip link set br0 up")
+           "ip addr add 10.83.0.1/24 dev br0; ip link set br0 up")
         code = int(test("--control" in sys.argv))
         print("BUG SHOWN" if code else "no bug")
     except BaseException:
@@ -164,7 +164,7 @@ class Cluster:
         (self.dir / "feed.token").write_text(FEED_TOKEN)
         self.operator = Client(self, "operator")
 
-    def __enter__(self) -> Cluster:
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -307,7 +307,7 @@ class Cluster:
     # The network
 
     def host(self, who: Node) -> str:
-        return "10.77.0." + str(10 + who if isinstance(who, int) else 2 if who == MODEMS else 100 + int(who[1:]))
+        return "10.83.0." + str(10 + who if isinstance(who, int) else 2 if who == MODEMS else 100 + int(who[1:]))
 
     def space(self, who: Node) -> int:
         """Returns the id of a process in a node's network namespace."""

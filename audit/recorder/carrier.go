@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // line is what the script knows of one. Lines that are not named line-N are all on one port.
@@ -26,7 +26,7 @@ func (s Script) onCarrier(window int64, l line) condition {
 	if s.Households && s.draw("night", uint64((window+int64(l.number))/(episode/3)), l.hash) < 0.03 {
 		return off
 	}
-	if s.draw("port", era, l.number/placement.LinesPerPort) < 0.02 && age < episode/2 && int64(l.number%placement.LinesPerPort) <= age*age/4 {
+	if s.draw("port", era, l.number/topology.LinesPerPort) < 0.02 && age < episode/2 && int64(l.number%topology.LinesPerPort) <= age*age/4 {
 		return plain
 	}
 	if u := s.draw("episode", era, l.hash); u < 0.003 && float64(age) < episode*s.draw("length", era, l.hash) {

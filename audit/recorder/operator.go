@@ -11,8 +11,8 @@ import (
 
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 )
 
@@ -54,7 +54,7 @@ func (c Config) newOperator(r *readers) (*operator, error) {
 
 // client returns the product's own, for the changes that take many steps.
 func (o *operator) client() (*client.Client, error) {
-	return client.New(client.Config{Addresses: o.access.Addresses, CA: o.access.CA, Token: o.token(string(identity.Operator)), Dial: o.dialer(ClientsHost)})
+	return client.New(client.Config{Addresses: o.access.Addresses, CA: o.access.CA, Token: o.token(string(principal.Operator)), Dial: o.dialer(ClientsHost)})
 }
 
 func (o *operator) run(ctx context.Context) {
@@ -102,7 +102,7 @@ func (o *operator) act(ctx context.Context) {
 
 // revokeToken issues a token, sees that it works, and revokes it.
 func (o *operator) revokeToken(ctx context.Context, name string) {
-	if _, err := o.home.IssueToken(identity.Identity{Role: identity.Reader, Name: name}); err != nil {
+	if _, err := o.home.IssueToken(principal.Identity{Role: principal.Reader, Name: name}); err != nil {
 		return // The result shows how many were revoked.
 	}
 	revocation := change{
@@ -193,7 +193,7 @@ func (o *operator) attempt(ctx context.Context, key record.Key, path string, sen
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	attempt = record.Change{Key: key, Began: now()}
-	attempt.Code, body = call(ctx, o.http, o.target()+path, o.token(string(identity.Operator)), asJSON(send))
+	attempt.Code, body = call(ctx, o.http, o.target()+path, o.token(string(principal.Operator)), asJSON(send))
 	attempt.Ended = now()
 	o.out.Write(record.Event{Change: &attempt})
 	return attempt, body

@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 )
 
@@ -301,9 +301,9 @@ func (r *readers) awaitLate(ctx context.Context, window int64) {
 
 // read makes a request, and records its answer. The code is 0 if there was none.
 func (r *readers) read(ctx context.Context, read record.Read, query string) (code int, body []byte) {
-	role := identity.Reader
+	role := principal.Reader
 	if read.Ask == record.AskEvidence || read.Ask == record.AskSuspects {
-		role = identity.Operator // Only operators are told collectors' names.
+		role = principal.Operator // Only operators are told collectors' names.
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -341,7 +341,7 @@ func pathOf(read record.Read) string {
 }
 
 func (r *readers) get(ctx context.Context, replica int, path string) (code int, body []byte) {
-	return call(ctx, r.http, r.access.Addresses[replica]+path, r.token(string(identity.Reader)), nil)
+	return call(ctx, r.http, r.access.Addresses[replica]+path, r.token(string(principal.Reader)), nil)
 }
 
 // token reads a token from the folder at each use, since a rekey issues it again.

@@ -18,8 +18,8 @@ import (
 
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 )
 
@@ -90,7 +90,7 @@ const (
 // Run records until ctx ends or the duration is over, and then reads everything
 // once more. It calls ready when its collectors are connected.
 func Run(ctx context.Context, config Config, ready func()) error {
-	access, err := config.access(identity.Reader)
+	access, err := config.access(principal.Reader)
 	if err != nil {
 		return err
 	}
@@ -186,7 +186,7 @@ func (c Config) fileName() string {
 	return "part-" + strconv.Itoa(c.Part[0]) + record.Extension
 }
 
-func (c Config) access(role identity.Role) (*folder.Client, error) {
+func (c Config) access(role principal.Role) (*folder.Client, error) {
 	access, err := folder.LoadClient(c.Dir, role)
 	if err == nil && len(c.Aggregators) > 0 {
 		access.Addresses = c.Aggregators
@@ -199,7 +199,7 @@ func (c Config) survey(ctx context.Context) (header record.Header, seats []seat,
 	if c.Parts < 1 || slices.ContainsFunc(c.Part, func(part int) bool { return part < 0 || part >= c.Parts }) {
 		return header, nil, fmt.Errorf("--part %v is not within --parts %d", c.Part, c.Parts)
 	}
-	access, err := c.access(identity.Operator)
+	access, err := c.access(principal.Operator)
 	if err != nil {
 		return header, nil, err
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 )
 
@@ -41,7 +41,7 @@ func (r *readers) noteTable(ctx context.Context, replica int, noted map[uint64]b
 
 // ask decodes a replica's answer to an operator. The code is 0 if there was none that parses.
 func (r *readers) ask(ctx context.Context, replica int, path string, into any) (code int) {
-	code, body := call(ctx, r.http, r.access.Addresses[replica]+path, r.token(string(identity.Operator)), nil)
+	code, body := call(ctx, r.http, r.access.Addresses[replica]+path, r.token(string(principal.Operator)), nil)
 	if code == http.StatusOK && json.Unmarshal(body, into) != nil {
 		return 0
 	}

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -65,7 +65,7 @@ func TestEachAccessModuleNamesItsLinesAndFeedsItsProfile(t *testing.T) {
 		c.launch("relay", filepath.Join(c.dir, "north"), "--join", c.eventually("relays", "token", "north", c.dir))
 		c.startExporter()
 		c.startPrometheus(config + "remote_write:" + writes)
-		c.reader = must.Get(client.New(must.Get(cluster.Access(c.dir, identity.Reader))))
+		c.reader = must.Get(client.New(must.Get(cluster.Access(c.dir, principal.Reader))))
 
 		c.until("the collector has every metric, and no line is blind", func(w *client.Window) bool {
 			explained := fetch("http://127.0.0.1:9600/explain")

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -125,7 +125,7 @@ func (c *carrier) start(lines, collectors string) {
 			c.collectors[r] = append(c.collectors[r], collector)
 		}
 	}
-	c.reader = must.Get(client.New(must.Get(cluster.Access(c.dir, identity.Reader))))
+	c.reader = must.Get(client.New(must.Get(cluster.Access(c.dir, principal.Reader))))
 }
 
 // until returns the first window from now on that satisfies a condition.

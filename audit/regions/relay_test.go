@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -128,7 +128,7 @@ func TestOnePollPagesForACutWhileRelaysAndCollectorsFail(t *testing.T) {
 		for i := 1; i < len(collectors); i++ {
 			collectors[i] = c.launch("collector", folder.CollectorDir(c.dir, fmt.Sprint("collector-", i)), "--listen", fmt.Sprint("127.0.0.1:", 9600+i))
 		}
-		c.reader = must.Get(client.New(must.Get(cluster.Access(c.dir, identity.Reader))))
+		c.reader = must.Get(client.New(must.Get(cluster.Access(c.dir, principal.Reader))))
 		first := c.until("no line is blind", func(w *client.Window) bool { return w.BlindLines == 0 && w.AlertCount == 0 })
 		began, walked := time.Now(), walks()
 		if status := c.eventually("status", c.dir); !strings.Contains(status, "2 for 48 lines") {

@@ -14,8 +14,8 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -44,7 +44,7 @@ func TestTheShippedSNMPConfigWalksWholeDevices(t *testing.T) {
 			config := strings.NewReplacer(feeds[0], feed, "interval: 10s", "interval: 1s", "interval: 20s", "interval: 2s").Replace(string(must.Get(os.ReadFile(deploy + "snmp-feed.yml"))))
 			must.Do(exec.Command("prometheus", "--config.file", c.file(config), "--storage.tsdb.path", c.TempDir(), "--web.listen-address", "127.0.0.1:0").Start())
 		}
-		c.reader = must.Get(client.New(must.Get(cluster.Access(c.dir, identity.Reader))))
+		c.reader = must.Get(client.New(must.Get(cluster.Access(c.dir, principal.Reader))))
 		c.until("no line is blind", func(w *client.Window) bool { return w.BlindLines == 0 && w.AlertCount == 0 })
 
 		var walked []string

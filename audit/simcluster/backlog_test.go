@@ -171,6 +171,7 @@ func TestAStartAfterFiveMinutesLosesNoBacklog(t *testing.T) {
 
 // One honest collector is slow, and one liar says that all is well. The other honest one loses power, along with the first owner.
 func TestAClearFaultOutlivesACollectorAndItsOwner(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Collectors: 3, Lines: 10, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		names, honest := c.CollectorNames(), simcluster.Faulty("line-7")
 		collectors := c.StartCollectors(func(collector string, window int64, lines []string) (fdr.Report, bool) {

@@ -33,9 +33,10 @@ import (
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -117,7 +118,7 @@ func (c *Cluster) found(config Config) {
 	inventory, collectors, err := placement.SyntheticRegions(cmp.Or(config.Lines, 300), cmp.Or(config.Collectors, 9), config.Regions)
 	must.Do(err)
 	if config.LinesFile != nil {
-		inventory = must.Get(placement.ReadInventory(bytes.NewReader(config.LinesFile), nil))
+		inventory = must.Get(topology.ReadInventory(bytes.NewReader(config.LinesFile), nil))
 		collectors = must.Get(placement.ReadCollectors(bytes.NewReader(config.CollectorsFile)))
 	}
 	options := folder.Options{
@@ -144,7 +145,7 @@ func (c *Cluster) found(config Config) {
 }
 
 // Client returns a new client with a role's token. It asks the given aggregators, or else all but the mergers.
-func (c *Cluster) Client(role identity.Role, aggregators ...int) *client.Client {
+func (c *Cluster) Client(role principal.Role, aggregators ...int) *client.Client {
 	access := must.Get(folder.LoadClient(c.Dir, role))
 	config := client.Config{CA: access.CA, Token: access.Token, Dial: c.Network.Start(OperatorHost).Dial}
 	if len(aggregators) == 0 {
@@ -158,7 +159,7 @@ func (c *Cluster) Client(role identity.Role, aggregators ...int) *client.Client 
 
 // Operator is Client with an operator's token.
 func (c *Cluster) Operator(aggregators ...int) *client.Client {
-	return c.Client(identity.Operator, aggregators...)
+	return c.Client(principal.Operator, aggregators...)
 }
 
 // Indexes lists every aggregator.

@@ -49,6 +49,7 @@ func TestAFaultAlertsAndPagesThroughEveryKindOfFailure(t *testing.T) {
 }
 
 func TestARestoreKeepsTheBackupsWindowsAndNoLaterOnes(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
 		time.Sleep(21 * time.Second)
@@ -68,6 +69,7 @@ func TestARestoreKeepsTheBackupsWindowsAndNoLaterOnes(t *testing.T) {
 }
 
 func TestSlowSyncsAndWrongClocksShow(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
 		c.Aggregators[2].SetClock(time.Hour)

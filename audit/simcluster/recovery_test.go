@@ -58,6 +58,7 @@ func TestTwoVouchedVotersDecideThoughOneClockIsWrong(t *testing.T) {
 }
 
 func TestASurvivorThatHasRestartedGivesABackup(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
 		time.Sleep(30 * time.Second)
@@ -96,6 +97,7 @@ func TestStatusPassesOverAnAggregatorThatReachesNobody(t *testing.T) {
 }
 
 func TestStatusNamesAFollowerWhoseDiskHangs(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		warns := func() bool {
 			return strings.Contains(strings.Join(must.Get(c.Operator().Status(t.Context())).Warnings, "\n"), "check its disk")

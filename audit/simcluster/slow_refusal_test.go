@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestAnAggregatorWithASlowDiskNamesThatCause(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty())
 		leader := c.Leader()

@@ -10,8 +10,8 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -120,7 +120,7 @@ func TestARestoreUndoesNoRevocationAndReportsResume(t *testing.T) {
 				c.StartCollectors(simcluster.Faulty("line-7"))
 				var backup bytes.Buffer
 				must.Get(c.Operator().Backup(t.Context(), &backup, false))
-				reader := must.Get(c.Client(identity.Reader).Me(t.Context()))
+				reader := must.Get(c.Client(principal.Reader).Me(t.Context()))
 				must.Do(c.Operator().Revoke(t.Context(), client.Revocation{Role: "reader", Name: reader.Name}))
 				time.Sleep(20 * time.Second)
 				if folderLost {
@@ -129,7 +129,7 @@ func TestARestoreUndoesNoRevocationAndReportsResume(t *testing.T) {
 				restore(c, backup.Bytes())
 				time.Sleep(40 * time.Second)
 				expectAlert(t, c)
-				if _, err := c.Client(identity.Reader).Latest(t.Context()); !errors.Is(err, client.ErrDenied) {
+				if _, err := c.Client(principal.Reader).Latest(t.Context()); !errors.Is(err, client.ErrDenied) {
 					t.Errorf("the revoked reader got %v", err)
 				}
 			})

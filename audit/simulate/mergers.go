@@ -41,12 +41,53 @@ func withoutElection(play func(*run)) func(*run) {
 		time.Sleep(10 * time.Second) // A voter that has just started causes one.
 		witness := r.Aggregators[r.voters[0]]
 		before, _ := witness.Status()
+		leader, earlier := r.leader, len(r.faults)
 		play(r)
 		r.settle()
-		if after, _ := witness.Status(); after.Term != before.Term {
+		after, _ := witness.Status()
+		handedOver := after.Term == before.Term+1 && betterPlaced(r.faults[earlier:], r.owners(before.Committees), r.leader, leader)
+		if after.Term != before.Term && !handedOver {
 			r.violate(check.NoElection, "only mergers failed, and the term went from %d to %d", before.Term, after.Term)
 		}
 	}
+}
+
+// betterPlaced reports whether, at some moment, a leader was parted from all owners of more committees than its heir was.
+// Mergers that have stopped are parted from both, so they never allow that.
+func betterPlaced(faults record.Faults, owners [][]int, heir, leader int) bool {
+	unreached := func(voter int, at record.Time) (committees int) {
+		reaches := func(owner int) bool {
+			return !slices.ContainsFunc(faults, func(f record.Fault) bool {
+				return f.Start <= at && at < f.End && (f.Silences(owner, voter) || f.Silences(voter, owner))
+			})
+		}
+		for _, three := range owners {
+			if !slices.ContainsFunc(three, reaches) {
+				committees++
+			}
+		}
+		return committees
+	}
+	return slices.ContainsFunc(faults, func(f record.Fault) bool {
+		return unreached(heir, f.Start) < unreached(leader, f.Start) || unreached(heir, f.End) < unreached(leader, f.End)
+	})
+}
+
+// owners returns the aggregators to which each of so many committees reports.
+func (r *run) owners(committees int) [][]int {
+	head := state.Head{}
+	head.Sites = placement.Sites{}
+	for _, node := range r.everyone() {
+		id := uint64(node) + 1
+		head.Aggregators, head.Sites[id] = append(head.Aggregators, state.Aggregator{ID: id, Merger: r.Aggregators[node].Merger}), r.siteOf(node)
+	}
+	owners := make([][]int, committees)
+	for committee := range owners {
+		for _, id := range head.Owners(committee)[:wire.Owners] {
+			owners[committee] = append(owners[committee], int(id)-1)
+		}
+	}
+	return owners
 }
 
 // loseMergers fails up to four mergers, each in its own way. Half the time, any number have wrong clocks meanwhile, which excuses nothing.
@@ -61,16 +102,7 @@ func (r *run) loseMergers() {
 
 // loseOwners fails the first two or all three owners of one committee, and half the time the leader.
 func (r *run) loseOwners() {
-	head := state.Head{}
-	head.Sites = placement.Sites{}
-	for _, node := range r.everyone() {
-		id := uint64(node) + 1
-		head.Aggregators, head.Sites[id] = append(head.Aggregators, state.Aggregator{ID: id, Merger: r.Aggregators[node].Merger}), r.siteOf(node)
-	}
-	var nodes []int
-	for _, id := range head.Owners(r.random.IntN(collectors / perLine))[:draw(r, 2, wire.Owners)] {
-		nodes = append(nodes, int(id)-1)
-	}
+	nodes := r.owners(collectors / perLine)[r.random.IntN(collectors/perLine)][:draw(r, 2, wire.Owners)]
 	r.aim()
 	r.failEach(append(nodes, without(draw(r, nil, []int{r.leader}), nodes)...))
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/audit/simnet"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // With regions, there are four in a ring, and a collector reaches both neighbours. So no region needs over two of a committee's five seats.
@@ -32,7 +32,7 @@ func regionName(region int) string {
 // rows returns the lines from one number up to another, each in its usual place.
 func (r *run) rows(from, to int) (rows []record.Row) {
 	for line := from; line < to; line++ {
-		port, ports := line/placement.LinesPerPort, placement.PortsPerNode
+		port, ports := line/topology.LinesPerPort, topology.PortsPerNode
 		region := 0
 		if r.has(withRegions) {
 			ports, region = portsPerNode, regionOfNode[port/portsPerNode%len(regionOfNode)]
@@ -91,7 +91,7 @@ func (d *darkness) begin(region int, first int64) (end func(last int64)) {
 func (d *darkness) dead(window int64, line int) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	region := regionOfNode[line/placement.LinesPerPort/portsPerNode%len(regionOfNode)]
+	region := regionOfNode[line/topology.LinesPerPort/portsPerNode%len(regionOfNode)]
 	return slices.ContainsFunc(d.spells, func(s darkSpell) bool { return s.region == region && s.first <= window && window <= s.last })
 }
 

@@ -6,7 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 type acceptCommand struct {
@@ -25,7 +25,7 @@ Example:
 }
 
 func (c acceptCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Cluster.connect(principal.Operator, logger)
 	if err != nil {
 		return err
 	}

@@ -6,8 +6,8 @@ import (
 	"log/slog"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 type adminCommands struct {
@@ -64,6 +64,6 @@ func (f clusterFlags) home() (*folder.Operator, error) {
 // connectAtHome returns both the operator's folder and a client.
 func (f clusterFlags) connectAtHome(logger *slog.Logger) (*folder.Operator, *client.Client, error) {
 	home, homeErr := f.home()
-	cluster, err := f.connect(identity.Operator, logger)
+	cluster, err := f.connect(principal.Operator, logger)
 	return home, cluster, cmp.Or(homeErr, err)
 }

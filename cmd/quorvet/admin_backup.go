@@ -14,9 +14,9 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/durable"
 )
@@ -39,7 +39,7 @@ func (c backupCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if info, err := os.Stat(c.File); err == nil && !info.Mode().IsRegular() { // To read a pipe for an older backup would never end.
 		return fmt.Errorf("%s is not a regular file: name a file to save the backup as", c.File)
 	}
-	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Cluster.connect(principal.Operator, logger)
 	if err != nil {
 		return err
 	}

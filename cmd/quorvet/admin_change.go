@@ -16,8 +16,9 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/display"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // changeFlags are shared by the commands that stage an epoch. Embed them last.
@@ -37,7 +38,7 @@ func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request cl
 	if homeErr != nil && enrols {
 		return homeErr
 	}
-	cluster, err := f.Cluster.connect(identity.Operator, logger)
+	cluster, err := f.Cluster.connect(principal.Operator, logger)
 	if err != nil {
 		return err
 	}
@@ -127,7 +128,7 @@ func (c applyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err := errors.Join(linesErr, err); err != nil {
 		return err
 	}
-	warnOfUnused(os.Stderr, c.Lines, bytes.NewReader(lines), placement.LineColumns)
+	warnOfUnused(os.Stderr, c.Lines, bytes.NewReader(lines), topology.LineColumns)
 	warnOfUnused(os.Stderr, c.Collectors, bytes.NewReader(collectors), placement.CollectorColumns)
 	return c.Change.submit(ctx, logger, client.ChangeRequest{Lines: lines, Collectors: collectors, PerLine: c.PerLine, Regroup: c.Regroup, Trust: c.Trust})
 }
@@ -168,7 +169,7 @@ func (c changesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		flags := changeFlags{Cluster: c.Cluster, Wait: c.Wait, JSON: c.JSON}
 		return flags.submit(ctx, logger, client.ChangeRequest{Force: c.Force, Cancel: c.Cancel})
 	}
-	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Cluster.connect(principal.Operator, logger)
 	if err == nil && c.Wait {
 		err = awaitChangesUnderWay(ctx, cluster)
 	}

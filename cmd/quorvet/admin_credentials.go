@@ -9,8 +9,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 type revokeCommand struct {
@@ -27,11 +27,11 @@ func (revokeCommand) Help() string {
 }
 
 func (c revokeCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Cluster.connect(principal.Operator, logger)
 	if err != nil {
 		return err
 	}
-	request := client.Revocation{Role: string(identity.Collector), Name: c.Name, Reason: c.Reason}
+	request := client.Revocation{Role: string(principal.Collector), Name: c.Name, Reason: c.Reason}
 	err = cluster.Revoke(ctx, request)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.BlindLines > 0 {
 		if !c.Yes {
@@ -72,7 +72,7 @@ func (c tokenCommand) Run() error {
 			return errors.New("--valid-for must be at least 1s")
 		}
 	}
-	token, err := home.IssueTokenUntil(identity.Identity{Role: identity.Role(c.Role), Name: c.Name}, expires)
+	token, err := home.IssueTokenUntil(principal.Identity{Role: principal.Role(c.Role), Name: c.Name}, expires)
 	if err == nil {
 		fmt.Println(token)
 	}
@@ -93,7 +93,7 @@ func (revokeTokenCommand) Help() string {
 }
 
 func (c revokeTokenCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Cluster.connect(principal.Operator, logger)
 	if err != nil {
 		return err
 	}
@@ -111,21 +111,21 @@ func (c revokeTokenCommand) Run(ctx context.Context, logger *slog.Logger) error 
 }
 
 // roles returns the token's role. If the folder's record is lost, or the name mistyped, it asks before it returns all.
-func (c revokeTokenCommand) roles(ctx context.Context) ([]identity.Role, error) {
-	var holder identity.Identity
+func (c revokeTokenCommand) roles(ctx context.Context) ([]principal.Role, error) {
+	var holder principal.Identity
 	home, err := c.Cluster.home()
 	if err == nil {
 		holder, err = home.TokenHolder(c.Name)
 	}
 	if err == nil {
-		return []identity.Role{holder.Role}, nil
+		return []principal.Role{holder.Role}, nil
 	}
 	if !c.Yes {
 		if refusal := confirm(ctx, fmt.Sprintf("There is no record to check the name against: %v. Revoke any token named %q?", err, c.Name)); refusal != nil {
 			return nil, fmt.Errorf("%w: %w", err, refusal)
 		}
 	}
-	return []identity.Role{identity.Operator, identity.Editor, identity.Responder, identity.Reader}, nil
+	return []principal.Role{principal.Operator, principal.Editor, principal.Responder, principal.Reader}, nil
 }
 
 type rekeyCommand struct {

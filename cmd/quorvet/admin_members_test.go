@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -54,8 +55,8 @@ func TestTheCAFileLearnsOfRemovalsThatTheFolderHasForgotten(t *testing.T) {
 			}
 		})
 	}}), t}
-	c.Commit(&state.Revoke{Role: identity.Aggregator, Name: "3"})
-	c.Commit(&state.Revoke{Role: identity.Aggregator, Name: "4"})
+	c.Commit(&state.Revoke{Role: principal.Aggregator, Name: "3"})
+	c.Commit(&state.Revoke{Role: principal.Aggregator, Name: "4"})
 	c.expect("admin remove-aggregator 4 "+c.Dir, "", "Removed aggregator 4")
 	if removed := identity.DistrustIn(must.Get(os.ReadFile(filepath.Join(c.Dir, identity.CAFile)))).Removed(); len(removed) != 2 {
 		t.Errorf("it lists %v", removed)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -104,7 +105,7 @@ func (c renewCommand) checkCollector(ctx context.Context, name string, logger *s
 	if _, err := os.Stat(dir); err == nil {
 		return nil
 	}
-	cluster, err := clusterFlags{Dir: c.Dir}.connect(identity.Operator, logger)
+	cluster, err := clusterFlags{Dir: c.Dir}.connect(principal.Operator, logger)
 	if err == nil { // The trial is refused in these words only for a name that the cluster has.
 		_, err = cluster.Change(ctx, client.ChangeRequest{Enrol: []client.Enrolment{{Name: name}}, DryRun: true})
 	}
@@ -119,7 +120,7 @@ func (c renewCommand) checkCollector(ctx context.Context, name string, logger *s
 
 // finish ends the certificates from before those in the nodes' folders.
 func (c renewCommand) finish(ctx context.Context, home *folder.Operator, members []folder.Member) error {
-	cluster, err := clusterFlags{Dir: c.Dir}.connect(identity.Operator, nil) // It would log that ca.pem is out of date, which this mends.
+	cluster, err := clusterFlags{Dir: c.Dir}.connect(principal.Operator, nil) // It would log that ca.pem is out of date, which this mends.
 	if err != nil {
 		return err
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -70,7 +70,7 @@ func TestAWaitFailsOnlyIfOneOfItsOwnLinesDiffers(t *testing.T) {
 		for _, left := range []client.ChangePlan{{LinesAdded: one}, {LinesRetired: one}, {LinesRewired: one}} {
 			left.ChangedLines = one.First
 			c := answering(t, client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, left)
-			if err := awaitOwnChange(t.Context(), c.Client(identity.Operator), client.ChangeRequest{Lines: []byte("line\na\n")}, own); (err != nil) != fails {
+			if err := awaitOwnChange(t.Context(), c.Client(principal.Operator), client.ChangeRequest{Lines: []byte("line\na\n")}, own); (err != nil) != fails {
 				t.Errorf("with the line %s, got %v", name, err)
 			}
 		}
@@ -80,7 +80,7 @@ func TestAWaitFailsOnlyIfOneOfItsOwnLinesDiffers(t *testing.T) {
 // Epoch 5 took effect, and then 6 was staged and cancelled.
 func TestAWaitThatSleepsThroughALaterCancelSucceeds(t *testing.T) {
 	c := answering(t, client.ChangeProgress{Epoch: 7, Done: true, What: "cancel", By: "ana"}, client.ChangePlan{}, client.StagedChange{Epoch: 6, What: "collectors", After: 5})
-	if err := awaitOwnChange(t.Context(), c.Client(identity.Operator), client.ChangeRequest{Rotate: true}, client.ChangePlan{Epoch: 5}); err != nil {
+	if err := awaitOwnChange(t.Context(), c.Client(principal.Operator), client.ChangeRequest{Rotate: true}, client.ChangePlan{Epoch: 5}); err != nil {
 		t.Error(err)
 	}
 }
@@ -89,7 +89,7 @@ func TestAWaitIsNotEndedByAnEditThatOvertakesItsMove(t *testing.T) {
 	c := apitest.New(t, apitest.Options{Replicas: 1})
 	stage(c, client.StagedChange{Epoch: 2, What: "collectors", After: 1},
 		client.StagedChange{Epoch: 3, What: "lines", Move: 1}, client.StagedChange{Epoch: 4, What: "collectors", After: 1, Move: 2})
-	trail := changeTrail{cluster: c.Client(identity.Operator), own: 2, cancellable: true}
+	trail := changeTrail{cluster: c.Client(principal.Operator), own: 2, cancellable: true}
 	for _, progress := range []client.ChangeProgress{{Epoch: 3, Staged: 4}, {Epoch: 4, Done: true}} {
 		if done, err := trail.follow(t.Context(), progress); done != progress.Done || err != nil {
 			t.Errorf("in epoch %d, got %v, %v", progress.Epoch, done, err)
@@ -102,7 +102,7 @@ func TestAWaitEndsThoughAnEditCallsForAnotherMove(t *testing.T) {
 	c := apitest.New(t, apitest.Options{Replicas: 1})
 	stage(c, client.StagedChange{Epoch: 2, After: 1, Unfinished: true}, client.StagedChange{Epoch: 3, After: 2},
 		client.StagedChange{Epoch: 4, After: 1, Move: 2, Unfinished: true}, client.StagedChange{Epoch: 5, After: 2, Move: 3, Unfinished: true})
-	trail := changeTrail{cluster: c.Client(identity.Operator), own: 2, cancellable: true}
+	trail := changeTrail{cluster: c.Client(principal.Operator), own: 2, cancellable: true}
 	for _, progress := range []client.ChangeProgress{{Epoch: 2, Staged: 3}, {Epoch: 4, Staged: 5}, {Epoch: 5}} {
 		if done, err := trail.follow(t.Context(), progress); done != (progress.Epoch == 5) || err != nil {
 			t.Errorf("in epoch %d, got %v, %v", progress.Epoch, done, err)
@@ -127,7 +127,7 @@ func TestAWaitFailsIfALaterChangeDroppedItsNewCollector(t *testing.T) {
 		}})
 		stage(c, client.StagedChange{Epoch: 2, What: "collectors"}, client.StagedChange{Epoch: 3, What: "collectors"})
 		request := client.ChangeRequest{Enrol: []client.Enrolment{{Name: "new", Replaces: "old"}}}
-		err := awaitOwnChange(t.Context(), c.Client(identity.Operator), request, client.ChangePlan{Epoch: 2, Enrolled: []string{"new"}})
+		err := awaitOwnChange(t.Context(), c.Client(principal.Operator), request, client.ChangePlan{Epoch: 2, Enrolled: []string{"new"}})
 		if (err != nil) != dropped || dropped && !strings.Contains(err.Error(), "a later change") {
 			t.Errorf("after %q, got %v", refusal, err)
 		}
@@ -138,7 +138,7 @@ func TestAWaitFailsIfALaterChangeDroppedItsNewCollector(t *testing.T) {
 func TestAWaitSeesACancelThatAnotherChangeFollows(t *testing.T) {
 	c := answering(t, client.ChangeProgress{Epoch: 7, Done: true, What: "lines"}, client.ChangePlan{Epoch: 8, Steps: 1},
 		client.StagedChange{Epoch: 6, What: "cancel", By: "ana"})
-	cluster := c.Client(identity.Operator)
+	cluster := c.Client(principal.Operator)
 	err := awaitOwnChange(t.Context(), cluster, client.ChangeRequest{PerLine: 9}, client.ChangePlan{Epoch: 5})
 	if err == nil || !strings.Contains(err.Error(), "ana cancelled") {
 		t.Errorf("got %v", err)
@@ -167,7 +167,7 @@ func TestACancelFailsAWaitOnlyIfItsChangeHadStepsLeft(t *testing.T) {
 		c := apitest.New(t, apitest.Options{Replicas: 1})
 		stage(c, client.StagedChange{Epoch: 2, What: "collectors", Unfinished: unfinished},
 			client.StagedChange{Epoch: 3, What: "lines"}, client.StagedChange{Epoch: 4, What: "cancel"})
-		trail := changeTrail{cluster: c.Client(identity.Operator), own: 2, cancellable: true}
+		trail := changeTrail{cluster: c.Client(principal.Operator), own: 2, cancellable: true}
 		if done, err := trail.follow(t.Context(), client.ChangeProgress{Epoch: 2, Staged: 4, What: "cancel"}); done == unfinished || (err != nil) != unfinished {
 			t.Errorf("with steps left %v, got %v, %v", unfinished, done, err)
 		}
@@ -179,7 +179,7 @@ func TestAWaitTellsItsEpochsFromThoseOfARestoredCluster(t *testing.T) {
 	holding := func(epochs ...client.StagedChange) *client.Client {
 		c := apitest.New(t, apitest.Options{Replicas: 1})
 		stage(c, epochs...)
-		return c.Client(identity.Operator)
+		return c.Client(principal.Operator)
 	}
 	for name, restored := range map[string]struct {
 		epochs []client.StagedChange
@@ -223,7 +223,7 @@ func TestAWaitPassesTheEpochsThatARestoreSkips(t *testing.T) {
 	last := c.Head().NextNumber()
 	stage(c, client.StagedChange{Epoch: last, What: "rotation"})
 	for own, want := range map[uint64]error{2: nil, 3: errChangeGone} {
-		trail := changeTrail{cluster: c.Client(identity.Operator), own: own}
+		trail := changeTrail{cluster: c.Client(principal.Operator), own: own}
 		if done, err := trail.follow(t.Context(), client.ChangeProgress{Epoch: last, Done: true}); done != (want == nil) || !errors.Is(err, want) {
 			t.Errorf("the wait for epoch %d gives %v, %v", own, done, err)
 		}

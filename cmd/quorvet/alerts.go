@@ -14,8 +14,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/display"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 type alertsCommand struct {
@@ -46,7 +46,7 @@ func (c alertsCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			return errors.New("--window cannot be negative")
 		}
 	}
-	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	cluster, err := c.Cluster.connect(principal.Reader, logger)
 	if err != nil {
 		return err
 	}

@@ -12,8 +12,8 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/display"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -48,7 +48,7 @@ func TestAlertsShowsUndecidedLinesAndLateAlerts(t *testing.T) {
 
 	ctx, stop := context.WithCancel(t.Context())
 	out := &stopAt{text: "1 late alert", stop: stop}
-	reader := alertReader{c.Client(identity.Reader), display.NewWindowPrinter(out, io.Discard, display.Text), slog.New(slog.DiscardHandler)}
+	reader := alertReader{c.Client(principal.Reader), display.NewWindowPrinter(out, io.Discard, display.Text), slog.New(slog.DiscardHandler)}
 	if err := reader.follow(ctx, apitest.First); err != nil || !strings.Contains(out.String(), "published after 40 ms: 48 alerts") {
 		t.Errorf("following printed %s: %v", out, err)
 	}
@@ -69,7 +69,7 @@ func TestFollowingPrintsLateAlertsBeforeTheirListEnds(t *testing.T) {
 
 	ctx, stop := context.WithCancel(patience)
 	out := &stopAt{text: "1 new late alert", stop: stop}
-	reader := alertReader{c.Client(identity.Reader), display.NewWindowPrinter(out, io.Discard, display.Text), slog.New(slog.DiscardHandler)}
+	reader := alertReader{c.Client(principal.Reader), display.NewWindowPrinter(out, io.Discard, display.Text), slog.New(slog.DiscardHandler)}
 	if err := reader.follow(ctx, window); err != nil || !strings.Contains(out.String(), "line-6") {
 		t.Fatalf("following printed %s: %v", out, err)
 	}

@@ -8,7 +8,7 @@ import (
 	"os"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/offline/backtest"
 )
 
@@ -35,7 +35,7 @@ func (c *backtestCommand) Run(ctx context.Context, logger *slog.Logger) (err err
 	options.Policy.PageLines = cmp.Or(int(c.PageLines), options.Policy.PageLines)
 	if c.Lines != nil {
 		defer c.Lines.Close()
-		if options.Inventory, err = placement.ReadInventory(warnOfUnused(os.Stderr, c.Lines.Name(), c.Lines, placement.LineColumns), nil); err != nil {
+		if options.Inventory, err = topology.ReadInventory(warnOfUnused(os.Stderr, c.Lines.Name(), c.Lines, topology.LineColumns), nil); err != nil {
 			return fmt.Errorf("%s: %w", c.Lines.Name(), err)
 		}
 	}

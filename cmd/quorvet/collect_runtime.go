@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"sync"
 	"time"
 
@@ -42,6 +44,8 @@ type thrift struct {
 	used     time.Duration
 	reviewed time.Time
 	seldom   rate.Sometimes
+	// usualGarbage is the percentage that was set for a usual heap, or 0 before the first review.
+	usualGarbage uint64
 }
 
 func newThrift() *thrift {
@@ -52,6 +56,7 @@ func newThrift() *thrift {
 func (t *thrift) review() {
 	// The runtime collects every two minutes in any case. Doing so just before returns the free pages too.
 	t.seldom.Do(debug.FreeOSMemory)
+	t.fitGarbage()
 
 	used, known := processorTime()
 	if mostThreads() < 2 || !known {
@@ -64,5 +69,21 @@ func (t *thrift) review() {
 		runtime.GOMAXPROCS(mostThreads())
 	case share < idleShare:
 		runtime.GOMAXPROCS(1)
+	}
+}
+
+// A heap of over usualHeap gets no more room for garbage than that one, down to a quarter of the usual share. It is mostly series, which make none.
+const usualHeap = 64 << 20
+
+func (t *thrift) fitGarbage() {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	now := []metrics.Sample{{Name: "/gc/gogc:percent"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(now)
+	percent, live := now[0].Value.Uint64(), now[1].Value.Uint64()
+	t.usualGarbage = cmp.Or(t.usualGarbage, percent)
+	if fitting := t.usualGarbage * usualHeap / min(max(live, usualHeap), 4*usualHeap); fitting != percent {
+		debug.SetGCPercent(int(fitting))
 	}
 }

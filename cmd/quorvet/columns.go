@@ -6,7 +6,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
 
@@ -14,10 +14,10 @@ import (
 // misspelt optional one would otherwise pass unnoticed. It returns the whole file.
 func warnOfUnused(warnings io.Writer, name string, file io.Reader, columns []table.Column) io.Reader {
 	var top bytes.Buffer
-	unused, ofLines := table.Unused(io.TeeReader(file, &top), columns), &columns[0] == &placement.LineColumns[0]
+	unused, ofLines := table.Unused(io.TeeReader(file, &top), columns), &columns[0] == &topology.LineColumns[0]
 	unused = slices.DeleteFunc(unused, func(spelt string) bool {
-		column, _ := placement.ColumnName(spelt) // A name that it refuses stays.
-		return ofLines && (column == placement.StampColumn || column == "address_since")
+		column, _ := topology.ColumnName(spelt) // A name that it refuses stays.
+		return ofLines && (column == topology.StampColumn || column == "address_since")
 	})
 	if len(unused) > 0 {
 		known := make([]string, len(columns))

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 func TestColumnsThatAreNotReadAreNamed(t *testing.T) {
@@ -18,7 +18,7 @@ func TestColumnsThatAreNotReadAreNamed(t *testing.T) {
 	} {
 		var warnings strings.Builder
 		file := header + strings.Repeat("\nx", 1<<20)
-		if again, _ := io.ReadAll(warnOfUnused(&warnings, "lines.csv", strings.NewReader(file), placement.LineColumns)); string(again) != file {
+		if again, _ := io.ReadAll(warnOfUnused(&warnings, "lines.csv", strings.NewReader(file), topology.LineColumns)); string(again) != file {
 			t.Errorf("%q: the file was changed", header)
 		}
 		if got := warnings.String(); !strings.Contains(got, want) || want == "" && got != "" {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
@@ -30,7 +31,7 @@ type remoteFlags struct {
 
 // connect returns a client. Flags and the environment override what DIR holds;
 // role only chooses which of its tokens is read.
-func (f clusterFlags) connect(role identity.Role, logger *slog.Logger) (*client.Client, error) {
+func (f clusterFlags) connect(role principal.Role, logger *slog.Logger) (*client.Client, error) {
 	f = f.withDir()
 	config, err := f.locate(logger)
 	if err != nil {
@@ -72,7 +73,7 @@ func (f clusterFlags) locate(logger *slog.Logger) (config client.Config, err err
 
 // credential prefers a token that was given, then the session that login saved, then DIR's tokens.
 // Whoever has signed in never falls back to those, which may allow more, and are recorded under another name.
-func (f clusterFlags) credential(role identity.Role, ca []byte) (string, error) {
+func (f clusterFlags) credential(role principal.Role, ca []byte) (string, error) {
 	path, signedIn := savedSession(ca)
 	if !signedIn || f.TokenFile != "" || os.Getenv("QUORVET_TOKEN") != "" {
 		return f.token(role)
@@ -88,7 +89,7 @@ func (f clusterFlags) credential(role identity.Role, ca []byte) (string, error) 
 	return session, nil
 }
 
-func (f clusterFlags) token(role identity.Role) (string, error) {
+func (f clusterFlags) token(role principal.Role) (string, error) {
 	if token := os.Getenv("QUORVET_TOKEN"); f.TokenFile == "" && token != "" {
 		return strings.TrimSpace(token), nil
 	}
@@ -103,8 +104,8 @@ func (f clusterFlags) token(role identity.Role) (string, error) {
 }
 
 // tokenPath returns the least of DIR's tokens that will do for a role.
-func (f clusterFlags) tokenPath(role identity.Role) (path string) {
-	for _, held := range identity.TokenRoles {
+func (f clusterFlags) tokenPath(role principal.Role) (path string) {
+	for _, held := range principal.TokenRoles {
 		path = filepath.Join(f.Dir, folder.TokenFile(held))
 		if _, err := os.Stat(path); held.Includes(role) && !errors.Is(err, fs.ErrNotExist) {
 			break
@@ -114,9 +115,9 @@ func (f clusterFlags) tokenPath(role identity.Role) (path string) {
 }
 
 // highestRole is for commands that show more to an operator, if DIR has such a token.
-func (f clusterFlags) highestRole() identity.Role {
-	if _, err := os.Stat(f.tokenPath(identity.Operator)); err != nil {
-		return identity.Reader
+func (f clusterFlags) highestRole() principal.Role {
+	if _, err := os.Stat(f.tokenPath(principal.Operator)); err != nil {
+		return principal.Reader
 	}
-	return identity.Operator
+	return principal.Operator
 }

@@ -36,7 +36,7 @@ func pages(patterns ...string) iter.Seq2[string, string] {
 
 func TestTheManualNamesOnlyCommandsAndFlagsThatExist(t *testing.T) {
 	root, checked := newParser(t.Context(), &commands{}, nil).Model.Node, 0
-	for path, text := range pages("README.md", "docs/*.md", "audit/README.md", "internal/sim/README.md") {
+	for path, text := range pages("README.md", "docs/*.md", "docs/*/*.md", "audit/README.md", "internal/sim/README.md") {
 		for _, match := range invocation.FindAllStringSubmatch(strings.ReplaceAll(text, "\\\n", ""), -1) {
 			if word := unknownWord(root, strings.Fields(match[1])); word != "" {
 				t.Errorf("%s: quorvet %s: there is no %s", path, match[1], word)
@@ -97,7 +97,7 @@ func unknownWord(command *kong.Node, words []string) string {
 }
 
 func TestLinksLeadSomewhere(t *testing.T) {
-	for path, text := range pages("*.md", "*/*.md", "lab/*/*.md", "internal/*/*.md") {
+	for path, text := range pages("*.md", "*/*.md", "docs/*/*.md", "lab/*/*.md", "audit/*/*.md", "internal/*/*.md") {
 		for _, match := range link.FindAllStringSubmatch(text, -1) {
 			target, section := path, match[2]
 			if match[1] != "" {

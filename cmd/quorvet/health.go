@@ -10,7 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/display"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/raftlog/core"
 )
 
@@ -27,7 +27,7 @@ func (statusCommand) Help() string {
 }
 
 func (c statusCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	cluster, err := c.Cluster.connect(principal.Reader, logger)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ Examples:
 }
 
 func (c verifyCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	cluster, err := c.Cluster.connect(principal.Reader, logger)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ Example:
 }
 
 func (c vouchCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Cluster.connect(principal.Operator, logger)
 	if err != nil {
 		return err
 	}

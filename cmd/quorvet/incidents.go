@@ -8,7 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/display"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 type incidentsCommand struct {
@@ -33,7 +33,7 @@ func (incidentsCommand) Help() string {
 }
 
 func (c incidentsCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	cluster, err := c.Cluster.connect(principal.Reader, logger)
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (acknowledgeCommand) Help() string {
 }
 
 func (c acknowledgeCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Responder, logger)
+	cluster, err := c.Cluster.connect(principal.Responder, logger)
 	if err != nil {
 		return err
 	}

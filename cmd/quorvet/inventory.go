@@ -10,9 +10,9 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/display"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 type inventoryCommand struct {
@@ -62,7 +62,7 @@ func (f editFlags) print(result client.InventoryResult) error {
 }
 
 func (f editFlags) run(ctx context.Context, logger *slog.Logger, where clusterFlags, edit client.InventoryEdit, rows *client.PutList) error {
-	cluster, err := where.connect(identity.Editor, logger)
+	cluster, err := where.connect(principal.Editor, logger)
 	if err != nil {
 		return err
 	}
@@ -95,9 +95,9 @@ func (c putCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	// The cluster finds every repeat, but cannot name its row. To remember millions of rows would take longer than sending them.
 	const mostRemembered = 100_000
 	rowOf := map[string]int{}
-	err := placement.EachRow(c.File, func(number int, row placement.Row) error {
+	err := topology.EachRow(c.File, func(number int, row topology.Row) error {
 		if first, twice := rowOf[row.Line]; twice {
-			return fmt.Errorf("line %q is %w, first in row %d", row.Line, placement.ErrDuplicate, first)
+			return fmt.Errorf("line %q is %w, first in row %d", row.Line, topology.ErrDuplicate, first)
 		}
 		if len(rowOf) < mostRemembered {
 			rowOf[row.Line] = number
@@ -111,7 +111,7 @@ func (c putCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return c.Edit.run(ctx, logger, c.Cluster, client.InventoryEdit{KnownOnly: c.KnownOnly}, &rows)
 }
 
-func linePut(row placement.Row) client.LinePut {
+func linePut(row topology.Row) client.LinePut {
 	kept := func(cell *string) *string {
 		if cell == nil {
 			return nil
@@ -185,7 +185,7 @@ func (listLinesCommand) Help() string {
 }
 
 func (c listLinesCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	cluster, err := c.Cluster.connect(principal.Reader, logger)
 	if err != nil {
 		return err
 	}
@@ -204,7 +204,7 @@ func (exportCommand) Help() string {
 }
 
 func (c exportCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	cluster, err := c.Cluster.connect(principal.Reader, logger)
 	if err != nil {
 		return err
 	}

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/netbox"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
@@ -38,7 +38,7 @@ func (c netboxCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return errors.New("--every must be at least 1s, and cannot accept risks that nobody has seen")
 	}
 	sync := netbox.Sync{URL: c.URL, Token: strings.TrimSpace(os.Getenv("NETBOX_TOKEN")), Columns: c.Column, Source: c.Source}
-	cluster, err := c.Cluster.connect(identity.Editor, logger)
+	cluster, err := c.Cluster.connect(principal.Editor, logger)
 	if err == nil && c.NetboxTokenFile != "" {
 		sync.Token, err = folder.ReadToken(c.NetboxTokenFile)
 	}

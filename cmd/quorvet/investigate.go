@@ -9,7 +9,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/display"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // periodFlags choose a stretch of time.
@@ -53,7 +53,7 @@ func (windowsCommand) Help() string {
 }
 
 func (c windowsCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	cluster, err := c.Cluster.connect(principal.Reader, logger)
 	if err != nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func (historyCommand) Help() string {
 }
 
 func (c historyCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	cluster, err := c.Cluster.connect(principal.Reader, logger)
 	if err != nil {
 		return err
 	}
@@ -108,7 +108,7 @@ func (c graphCommand) fetch(ctx context.Context, logger *slog.Logger) (client.Gr
 	case ofPlace && c.Line != "": // With no line, the first argument is the folder.
 		c.Cluster.Dir = c.Line
 	}
-	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	cluster, err := c.Cluster.connect(principal.Reader, logger)
 	if err != nil {
 		return client.Graph{}, err
 	}

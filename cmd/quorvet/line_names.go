@@ -10,7 +10,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
 
@@ -30,7 +30,7 @@ func readLineNames(file *os.File) (names []string, _ error) {
 		return nil, fmt.Errorf("%s is over %d bytes", file.Name(), mostListBytes)
 	}
 	read := func(header string) error {
-		return table.Each(io.MultiReader(strings.NewReader(header), bytes.NewReader(text)), placement.LineColumns[:1], func(_ *table.Reader, fields []string) error {
+		return table.Each(io.MultiReader(strings.NewReader(header), bytes.NewReader(text)), topology.LineColumns[:1], func(_ *table.Reader, fields []string) error {
 			names = append(names, table.Unguard(fields[0]))
 			return nil
 		})

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -19,25 +20,25 @@ func TestASessionComesAfterAGivenTokenAndBeforeTheFolders(t *testing.T) {
 	must.Do(os.MkdirAll(filepath.Dir(path), 0o700))
 	must.Do(os.WriteFile(filepath.Join(flags.Dir, "reader.token"), []byte("folder's"), 0o600))
 	save := func(left time.Duration) string {
-		token := identity.NewSession(identity.Identity{Role: identity.Operator, Name: "bo"}, time.Now().Add(left))
+		token := identity.NewSession(principal.Identity{Role: principal.Operator, Name: "bo"}, time.Now().Add(left))
 		must.Do(os.WriteFile(path, []byte(token), 0o600))
 		return token
 	}
 	want := func(ca []byte, token string) {
 		t.Helper()
-		if got, err := flags.credential(identity.Reader, ca); got != token {
+		if got, err := flags.credential(principal.Reader, ca); got != token {
 			t.Errorf("got %q (%v), want %q", got, err, token)
 		}
 	}
 	want(ca, "folder's")
 	for _, ended := range []string{save(-time.Hour), "", "\x00\x00"} {
 		must.Do(os.WriteFile(path, []byte(ended), 0o600))
-		if got, _ := flags.credential(identity.Reader, ca); got == "folder's" {
+		if got, _ := flags.credential(principal.Reader, ca); got == "folder's" {
 			t.Errorf("the session %q fell back to the folder's token", ended)
 		}
 	}
 	save(-time.Hour)
-	for _, role := range identity.TokenRoles {
+	for _, role := range principal.TokenRoles {
 		if _, err := flags.credential(role, ca); err == nil || !strings.Contains(err.Error(), "session has expired") {
 			t.Error(err)
 		}

@@ -15,8 +15,8 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/display"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 type configCommand struct {
@@ -58,7 +58,7 @@ func (c setConfigCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := c.Scope.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Scope.Cluster.connect(principal.Operator, logger)
 	if err != nil {
 		return err
 	}
@@ -113,7 +113,7 @@ Example:
 }
 
 func (c removeConfigCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Scope.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Scope.Cluster.connect(principal.Operator, logger)
 	if err != nil {
 		return err
 	}
@@ -134,7 +134,7 @@ func (showConfigCommand) Help() string {
 }
 
 func (c showConfigCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Scope.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Scope.Cluster.connect(principal.Operator, logger)
 	if err != nil {
 		return err
 	}
@@ -162,7 +162,7 @@ func (listConfigsCommand) Help() string {
 }
 
 func (c listConfigsCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Cluster.connect(principal.Operator, logger)
 	if err != nil {
 		return err
 	}

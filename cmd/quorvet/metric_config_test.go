@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -58,7 +58,7 @@ func TestABadMetricConfigIsRefusedByItsLineAndNotStored(t *testing.T) {
 		if got := c.run("config set "+configFile(t, text), ""); !strings.HasPrefix(got, "error: ") || !strings.Contains(got, want) {
 			t.Errorf("the command's answer to %.50q is %s", text, got)
 		}
-		if _, err := c.Client(identity.Operator).SetMetricConfig(t.Context(), "", text); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := c.Client(principal.Operator).SetMetricConfig(t.Context(), "", text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("the API's answer to %.50q is %v", text, err)
 		}
 	}

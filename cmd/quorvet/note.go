@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 type noteCommand struct {
@@ -27,7 +27,7 @@ func (noteCommand) Help() string {
 }
 
 func (c noteCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Responder, logger)
+	cluster, err := c.Cluster.connect(principal.Responder, logger)
 	if err != nil {
 		return err
 	}

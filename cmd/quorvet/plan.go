@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/display"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 )
 
@@ -104,7 +105,7 @@ func (c planCommand) fleet() (placement.Fleet, *folder.Options, error) {
 		}
 		return placement.FleetOf(collectors, inventory), &folder.Options{Inventory: inventory, Collectors: collectors}, placement.CheckRegions(collectors, inventory)
 	}
-	lines, err := parseCount(c.Lines, "lines", placement.MaxLines)
+	lines, err := parseCount(c.Lines, "lines", topology.MaxLines)
 	if err != nil {
 		return placement.Fleet{}, nil, err
 	}

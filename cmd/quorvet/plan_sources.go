@@ -10,8 +10,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/display"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/relays"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 )
 
@@ -36,7 +36,7 @@ func (c planCommand) sources(p *fleetPlan, lists *folder.Options) (sourcePlan, e
 }
 
 // planSources needs an inventory only if there is a table of relays.
-func planSources(p *fleetPlan, table *relays.Table, kafka bool, inventory *placement.Inventory) sourcePlan {
+func planSources(p *fleetPlan, table *relays.Table, kafka bool, inventory *topology.Inventory) sourcePlan {
 	liars := int(math.Ceil(float64(p.Hosts)*float64(p.Compromised) - 1e-9))
 	plan := sourcePlan{LiarsBesideRelay: relays.Spare(p.PerLine), BeyondThat: relays.ChanceBeyondSpare(p.PerLine, p.Hosts, liars)}
 	var readers uint64

@@ -3,9 +3,12 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestABadPolicyIsRefusedByKeyAndChangesNothing(t *testing.T) {
+	lengthy.Test(t)
 	c := newTerminal(t)
 	const good = "ticket_after: 5m\r\npage: [{label: Tier=hospital}]\r\n"
 	if got := c.run("policy set "+configFile(t, "\ufeff"+good), ""); got != "The policy is set.\n" {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/collector/profile"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -130,7 +131,7 @@ func TestFlagsAndEnvironmentReplaceTheFolder(t *testing.T) {
 	c.expect("status "+c.Dir, "", "leader")
 	flags := fmt.Sprintf(" --aggregators %s --ca %s", c.Replicas[1].Address, filepath.Join(c.Dir, identity.CAFile))
 	c.expect("status"+flags, "", "error: give --token-file")
-	t.Setenv("QUORVET_TOKEN", c.Token(identity.Reader))
+	t.Setenv("QUORVET_TOKEN", c.Token(principal.Reader))
 	c.expect("status"+flags, "", "as aggregator 1 sees it")
 	c.expect("ack 1"+flags, "", "error: this needs an operator's token")
 	c.Replicas[2].Kill()

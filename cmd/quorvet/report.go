@@ -8,7 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/display"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 type reportCommand struct {
@@ -32,7 +32,7 @@ Examples:
 }
 
 func (c reportCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	cluster, err := c.Cluster.connect(principal.Reader, logger)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/display"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
@@ -124,7 +125,7 @@ func warnOfWeakness(layout folder.Layout) {
 // describeColumns says what the optional columns gave.
 func describeColumns(o folder.Options) string {
 	var levels []string
-	for _, level := range []placement.Level{placement.Region, placement.Node, placement.Port} {
+	for _, level := range []topology.Level{topology.Region, topology.Node, topology.Port} {
 		for id := range uint32(o.Inventory.Len()) {
 			if _, named := o.Inventory.Group(id, level); named {
 				levels = append(levels, level.String())
@@ -155,7 +156,7 @@ func (s *share) UnmarshalText(text []byte) error {
 }
 
 // loadLists reads or makes up the lines and the collectors.
-func loadLists(lines, collectors string, regions int) (*placement.Inventory, []placement.Collector, error) {
+func loadLists(lines, collectors string, regions int) (*topology.Inventory, []placement.Collector, error) {
 	if regions != 0 && (!countPattern.MatchString(lines) || !countPattern.MatchString(collectors)) {
 		return nil, nil, errors.New("--regions needs counts for --lines and --collectors; files give regions in their columns")
 	}
@@ -176,9 +177,9 @@ func loadLists(lines, collectors string, regions int) (*placement.Inventory, []p
 	return inventory, fleet, nil
 }
 
-func loadInventory(source string) (*placement.Inventory, error) {
-	return countOrFile(source, "lines", placement.MaxLines, placement.SyntheticInventory, placement.LineColumns,
-		func(r io.Reader) (*placement.Inventory, error) { return placement.ReadInventory(r, nil) })
+func loadInventory(source string) (*topology.Inventory, error) {
+	return countOrFile(source, "lines", topology.MaxLines, topology.SyntheticInventory, topology.LineColumns,
+		func(r io.Reader) (*topology.Inventory, error) { return topology.ReadInventory(r, nil) })
 }
 
 func loadCollectors(source string) ([]placement.Collector, error) {

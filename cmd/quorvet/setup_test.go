@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -15,7 +16,7 @@ func TestInitSaysWhichColumnsItFound(t *testing.T) {
 		"will name no place. No collector has a host":      {"line,area\nL1,north\n", "collector,machine\na,h\nb,h\n"},
 	} {
 		got := describeColumns(folder.Options{
-			Inventory:  must.Get(placement.ReadInventory(strings.NewReader(files[0]), nil)),
+			Inventory:  must.Get(topology.ReadInventory(strings.NewReader(files[0]), nil)),
 			Collectors: must.Get(placement.ReadCollectors(strings.NewReader(files[1]))),
 		})
 		if !strings.Contains(got, want) {

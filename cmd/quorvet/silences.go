@@ -12,7 +12,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/display"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 type silencesCommand struct {
@@ -28,7 +28,7 @@ func (silencesCommand) Help() string {
 }
 
 func (c silencesCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	cluster, err := c.Cluster.connect(principal.Reader, logger)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (c silenceCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := c.Cluster.connect(identity.Responder, logger)
+	cluster, err := c.Cluster.connect(principal.Responder, logger)
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func (unsilenceCommand) Help() string {
 }
 
 func (c unsilenceCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Responder, logger)
+	cluster, err := c.Cluster.connect(principal.Responder, logger)
 	if err != nil {
 		return err
 	}

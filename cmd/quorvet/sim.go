@@ -47,7 +47,7 @@ func (f scoringFlags) conclude(result interface{ Print(io.Writer) }, conflicts [
 type fleetFlags struct {
 	PerProcess     int    `default:"3000" help:"Most collectors in one process; 1 gives each its own."`
 	Live           bool   `help:"With --source metrics, deliver samples as they are measured. By default a window's come at once, early, so that collectors can share cores."`
-	Real           bool   `help:"Run each honest collector as a process of its own, and feed it noisy metrics over HTTP. Faults begin once it has had 200 polls."`
+	Real           bool   `help:"Run each honest collector as a process of its own, and feed it noisy metrics over HTTP. Faults begin after its warm-up."`
 	Polls          int    `default:"10" placeholder:"N" help:"With --real, polls in a window: 1, 2, 5 or 10 (the default)."`
 	ReconnectEvery int    `placeholder:"N" help:"Drop every collector's connections at once in every Nth window."`
 	LogSent        string `placeholder:"DIR" help:"Write each window's reports there, as CSV that decide reads."`

@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/watch"
@@ -31,7 +31,7 @@ func (c *scoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	access, err := cluster.Access(c.Dir, identity.Reader)
+	access, err := cluster.Access(c.Dir, principal.Reader)
 	if err != nil {
 		return err
 	}

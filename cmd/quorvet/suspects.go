@@ -10,7 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/display"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 type suspectsCommand struct {
@@ -27,7 +27,7 @@ func (suspectsCommand) Help() string {
 }
 
 func (c suspectsCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Cluster.connect(principal.Operator, logger)
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ Example:
 }
 
 func (c quarantineCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Cluster.connect(principal.Operator, logger)
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (releaseCommand) Help() string {
 }
 
 func (c releaseCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Cluster.connect(principal.Operator, logger)
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ groups:
         expr: sum(increase(quorvet_windows_total{status="deferred"}[10m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: Windows have missed their 15 s deadline in the last 10 minutes.
+          summary: Windows have passed their 15 s deadline in the last 10 minutes.
       - alert: QuorvetSlowWindows
         expr: histogram_quantile(0.9, sum by (le) (rate(quorvet_publish_seconds_bucket[10m]))) > 5
         for: 10m
@@ -125,6 +125,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'The certificate of {{ $labels.instance }} expires within 7 days.'
+      - alert: QuorvetCertificateNearlyExpired
+        # The certificates from one init end together, and the cluster then stops. Collectors' have no page: there would be thousands.
+        expr: min(quorvet_certificate_expiry_timestamp_seconds) - time() < 3 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: An aggregator's certificate expires within 3 days.
+          description: quorvet status says which. Run quorvet admin renew.
 
   - name: quorvet-collector
     rules:

@@ -113,6 +113,19 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: []
+  - name: all certificates end in three days and half an hour
+    interval: 1m
+    input_series:
+      - {series: 'quorvet_certificate_expiry_timestamp_seconds{instance="a",job="quorvet-aggregator"}', values: '261000x40'}
+      - {series: 'quorvet_certificate_expiry_timestamp_seconds{instance="b",job="quorvet-aggregator"}', values: '261000x40'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 20m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="QuorvetCertificateNearlyExpired"}', value: 1}
   - name: most lines have always been blind
     interval: 1m
     input_series:

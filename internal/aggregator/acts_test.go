@@ -12,8 +12,8 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -28,6 +28,7 @@ func actsOf(t *testing.T, c *simcluster.Cluster) (acts []string) {
 }
 
 func TestChangesAndBackupsAreEventsButTrialsAreNot(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 5}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty())
 		operator, ctx := c.Operator(), t.Context()
@@ -78,6 +79,7 @@ func backUpAlone(t *testing.T, meanwhile func(*simcluster.Aggregator)) {
 }
 
 func TestEachRestoreIsInTheRecord(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		for restores := 1; restores <= 2; restores++ {
 			restoreBefore(t, c, false, func() {})
@@ -93,8 +95,8 @@ func TestEachRestoreIsInTheRecord(t *testing.T) {
 
 // useNewToken makes a new token the one that the cluster's Operator uses.
 func useNewToken(c *simcluster.Cluster, name string, expires time.Time) {
-	token := must.Get(folder.LoadOperator(c.Dir)).Tokens.Newest().IssueUntil(identity.Identity{Role: identity.Operator, Name: name}, expires)
-	must.Do(os.WriteFile(filepath.Join(c.Dir, folder.TokenFile(identity.Operator)), []byte(token), 0o600))
+	token := must.Get(folder.LoadOperator(c.Dir)).Tokens.Newest().IssueUntil(principal.Identity{Role: principal.Operator, Name: name}, expires)
+	must.Do(os.WriteFile(filepath.Join(c.Dir, folder.TokenFile(principal.Operator)), []byte(token), 0o600))
 }
 
 func TestANewTokenIsOneEventWhereverItIsUsed(t *testing.T) {

@@ -9,8 +9,10 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -25,7 +27,7 @@ func removeFirst(t *testing.T, c *simcluster.Cluster, notice string) {
 // learnsToRefuse reports whether a reader with the first ca.pem refuses a key, once aggregator 1 has answered it.
 func learnsToRefuse(t *testing.T, c *simcluster.Cluster, stolen *identity.Credentials) bool {
 	time.Sleep(time.Minute)
-	reader := c.Client(identity.Reader, 1)
+	reader := c.Client(principal.Reader, 1)
 	must.Get(reader.Me(t.Context()))
 	poseAs(t, c, c.Aggregators[0], stolen, "http/1.1")
 	time.Sleep(time.Second) // It starts to listen.
@@ -58,6 +60,7 @@ func TestAnUnprovedRemovalHoldsBackNoProofOfARenewal(t *testing.T) {
 }
 
 func TestALoneAggregatorProvesARemovalWithoutANotice(t *testing.T) {
+	lengthy.Test(t)
 	for name, restored := range map[string]bool{"at once": false, "after a restore": true} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: 2, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {

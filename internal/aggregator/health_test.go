@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/raftlog"
@@ -35,7 +36,7 @@ func TestStatusShowsAnAggregatorFromBeforeARestore(t *testing.T) {
 
 	replica := statetest.New(t, wire.Schedule{Window: time.Second}, must.Get(placement.Synthetic(10, 3, 3, placement.Key{})), 1000)
 	dir := t.TempDir()
-	must.Do(folder.Init(dir, folder.Options{Inventory: placement.SyntheticInventory(10), Collectors: placement.SyntheticCollectors(21), Aggregators: []string{"a.example:1"}}))
+	must.Do(folder.Init(dir, folder.Options{Inventory: topology.SyntheticInventory(10), Collectors: placement.SyntheticCollectors(21), Aggregators: []string{"a.example:1"}}))
 	home := must.Get(folder.LoadAggregator(folder.AggregatorDir(dir, 0)))
 	s := &Server{raftLog: log, node: node{Config: Config{Folder: home}, source: log, store: replica.Store, clock: clock.New(nil), mesh: peer.NewMesh(1, nil)}}
 	pagingCall.Serve(s.mesh, func(context.Context, checkup) (paging, error) { return paging{}, nil })

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents"
+	"github.com/quorvet/quorvet/internal/aggregator/reason"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 func (s *Server) wireIncidents() {
@@ -18,7 +18,8 @@ func (s *Server) wireIncidents() {
 	policy.PageLines = cmp.Or(s.PageLines, policy.PageLines)
 	runner := &incidents.Runner{
 		Store: s.store, Commit: s.commit, Evidence: s.Evidence, Why: s.why, WhyBlind: s.whyBlind, Holds: incidents.NewHolds(), Yield: s.yield,
-		Reasons: s.allReasons, WhyPlace: s.whyPlace, Cause: s.cause, WasOff: s.wasOff, Now: s.Now, Policy: policy, Logger: s.Logger,
+		Reasons: s.allReasons, WhyPlace: s.whyPlace, Repaired: s.repaired, Cause: s.cause, WasOff: s.wasOff, Poll: s.poll,
+		Now: s.Now, Policy: policy, Logger: s.Logger,
 	}
 	s.duties = append(s.duties, duty{"tracking incidents", runner.Run})
 	s.wireSuspects()
@@ -35,26 +36,54 @@ func (s *Server) whyBlind(ctx context.Context, line uint32) wire.Reason {
 }
 
 // whyPlace returns why a majority of a line's collectors found its port or node worse, in one of the newest windows.
-func (s *Server) whyPlace(ctx context.Context, window int64, line uint32, level placement.Level) wire.Reason {
-	head := s.store.Head()
-	inventory := head.EpochFor(window).Inventory
-	if int(line) >= inventory.Len() {
-		return wire.Reason{}
-	}
-	group, named := inventory.Group(line, level)
+func (s *Server) whyPlace(ctx context.Context, window int64, line uint32, level topology.Level) wire.Reason {
+	near, q, named := s.placeQuestion(window, line, level)
 	if !named {
 		return wire.Reason{}
 	}
-	near, _ := s.holders(head, window, line)
+	return s.reasons.Ask(ctx, near, q)
+}
+
+// repaired reports whether a majority of a line's present collectors vouch that its port or node is well again, after a ticket of some window.
+func (s *Server) repaired(ctx context.Context, onset int64, line uint32, level topology.Level) bool {
+	near, q, named := s.placeQuestion(s.store.Head().Latest, line, level)
+	q.Window, q.Line = onset, wire.RepairSubject+q.Line
+	return !named || s.reasons.AskInTurn(ctx, near, q).Metric == wire.Repaired
+}
+
+// placeQuestion returns one about a line's port or node, if it has one, and the aggregators through which to put it.
+func (s *Server) placeQuestion(window int64, line uint32, level topology.Level) (near []uint64, q reason.Question, named bool) {
+	head := s.store.Head()
+	inventory := head.EpochFor(window).Inventory
+	if int(line) >= inventory.Len() {
+		return nil, q, false
+	}
+	group, named := inventory.Group(line, level)
+	if !named {
+		return nil, q, false
+	}
+	near, _ = s.holders(head, window, line)
 	q, place := s.question(window, line, nil), inventory.GroupPlace(level, group)
 	q.Line = wire.PlaceSubject(fdr.KeyOf(place.Region, place.Node, place.Port))
-	return s.reasons.Ask(ctx, near, q)
+	return near, q, true
 }
 
 // cause returns what a majority of a line's collectors give as the cause and the reason of its alert in one of the newest windows.
 func (s *Server) cause(ctx context.Context, window int64, line uint32) (wire.Cause, wire.Reason) {
 	near, _ := s.holders(s.store.Head(), window, line)
 	return s.reasons.AskForCause(ctx, near, s.question(window, line, nil))
+}
+
+// poll returns the time between a line's polls if a majority of its collectors watch it now, or else 0.
+func (s *Server) poll(ctx context.Context, line uint32) time.Duration {
+	head := s.store.Head()
+	near, _ := s.holders(head, head.Latest, line)
+	q := s.question(head.Latest, line, nil)
+	q.Line = wire.PollSubject + q.Line
+	if reason := s.reasons.Ask(ctx, near, q); reason.Metric == wire.Polled {
+		return time.Duration(reason.Value * float64(time.Second))
+	}
+	return 0
 }
 
 // wasOff reports whether a majority of a line's collectors say that it had lost its power by an earlier window.
@@ -72,11 +101,4 @@ func (s *Server) allReasons(ctx context.Context, window int64, line uint32) []wi
 	}
 	near, _ := s.holders(s.store.Head(), window, line)
 	return s.reasons.AskForAll(ctx, near, s.question(window, line, nil))
-}
-
-// yield waits while a window is being gathered, for at most its lull.
-func (s *Server) yield(ctx context.Context) error {
-	for s.ingest.Gathering() && clock.Sleep(ctx, 10*time.Millisecond) == nil {
-	}
-	return ctx.Err()
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/relaying"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/relays"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
@@ -83,7 +84,7 @@ func (s *node) judge(a application) error {
 	}
 	pin, expires, restored := s.pinned(a.Collector), time.UnixMicro(a.Expires), s.restoredAt()
 	switch {
-	case s.isRevoked(identity.Identity{Role: identity.Collector, Name: a.Collector}):
+	case s.isRevoked(principal.Identity{Role: principal.Collector, Name: a.Collector}):
 		return state.Refusal(fmt.Sprintf("collector %q is revoked", a.Collector))
 	case !enrolled && isRelay:
 		return relaying.NotListed(relay)

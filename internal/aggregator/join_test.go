@@ -22,6 +22,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -112,6 +113,7 @@ func TestAFleetThatJoinsFromEmptyFoldersFindsFaults(t *testing.T) {
 }
 
 func TestAJoinTokenWorksOnceAndReplacesTheKey(t *testing.T) {
+	lengthy.Test(t)
 	runJoins(t, simcluster.Config{Mergers: 1}, func(t *testing.T, r joinRig) {
 		const name = "collector-0"
 		ctx, fromInit := t.Context(), r.served(folder.CollectorDir(r.Dir, name))
@@ -187,6 +189,7 @@ func (c *deafConn) Read(b []byte) (int, error) {
 }
 
 func TestAJoinWhoseAnswerWasLostIsFinishedAfterItsTokenExpires(t *testing.T) {
+	lengthy.Test(t)
 	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
 		for name, givenAgain := range map[string]bool{"collector-0": true, "collector-1": false} {
 			m, token := r.machine(), r.token(name, 20*time.Second)
@@ -285,6 +288,7 @@ func (r joinRig) selfCertified(token string, aggregator int) join.Client {
 }
 
 func TestARemovedAggregatorsKeyRevivesNoExpiredJoinToken(t *testing.T) {
+	lengthy.Test(t)
 	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
 		honest, dial := r.machine(), r.machine().Dial
 		honest.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
@@ -335,7 +339,7 @@ func TestKnownIssueAStolenAggregatorPinsTheKeyOfAnExpiredJoinToken(t *testing.T)
 		thief := r.selfCertified(r.token("collector-0", time.Second), 2)
 		time.Sleep(time.Minute)
 		r.Aggregators[2].Stop()
-		forged := map[string]any{"version": 1, "cluster": r.ID, "pins": map[string]identity.Pin{"collector-0": identity.PinOf(must.Get(identity.Load(thief.Dir)).Leaf())}}
+		forged := map[string]any{"version": 1, "cluster": r.ID, "pins": map[string]principal.Pin{"collector-0": identity.PinOf(must.Get(identity.Load(thief.Dir)).Leaf())}}
 		must.Do(os.WriteFile(filepath.Join(folder.AggregatorDir(r.Dir, 2), "renewed.json"), must.Get(json.Marshal(forged)), 0o600))
 		r.Aggregators[2].Start()
 		time.Sleep(30 * time.Second)
@@ -347,6 +351,7 @@ func TestKnownIssueAStolenAggregatorPinsTheKeyOfAnExpiredJoinToken(t *testing.T)
 // Take two worlds with one backup. In the first the collector joins after it, and in the second it keeps its key from init.
 // With every renewed.json lost, the restored clusters are the same, byte for byte. The first must refuse that key, and the second serve it.
 func TestLimitWithEveryPinLostAReplacedKeyWorksUntilItsCollectorIsBack(t *testing.T) {
+	lengthy.Test(t)
 	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
 		var owner join.Client
 		fromInit := r.served(folder.CollectorDir(r.Dir, "collector-0"))

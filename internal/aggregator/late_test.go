@@ -15,8 +15,8 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -33,7 +33,7 @@ type script struct {
 }
 
 func newScript(t *testing.T, c *simcluster.Cluster, http2 bool) *script {
-	access, roots := must.Get(folder.LoadClient(c.Dir, identity.Operator)), x509.NewCertPool()
+	access, roots := must.Get(folder.LoadClient(c.Dir, principal.Operator)), x509.NewCertPool()
 	roots.AppendCertsFromPEM(access.CA)
 	s, host := &script{t: t, cluster: c, token: access.Token}, c.Network.Start("script")
 	s.http = &http.Client{Transport: &http.Transport{
@@ -88,6 +88,7 @@ func eachHTTP(t *testing.T, test func(*testing.T, *simcluster.Cluster, *script))
 }
 
 func TestAChangeHeldInTheNetworkUndoesNothingThoughItNamesNoPosition(t *testing.T) {
+	lengthy.Test(t)
 	eachHTTP(t, func(t *testing.T, c *simcluster.Cluster, s *script) {
 		for _, connected := range []bool{false, true} {
 			operator := c.Operator(1)

@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api"
 	"github.com/quorvet/quorvet/internal/aggregator/budget"
 	"github.com/quorvet/quorvet/internal/aggregator/listener"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/pki/join"
@@ -40,7 +41,7 @@ func (s *Server) serve(ctx context.Context) {
 		InContact: s.contact.within, Yield: s.yield, SourcesOf: s.sourcesOf, CheckMetricConfig: s.CheckMetricConfig, Started: time.Now(), Logger: s.Logger,
 	})
 	greet := func() func(context.Context) context.Context { return api.Greet(s.store) }
-	s.listen(ctx, readers, greet, listener.Route{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromLog(s.raftLog.Serve)})
+	s.listen(ctx, readers, greet, listener.Route{Protocol: logProtocol, Role: principal.Aggregator, Serve: s.fromLog(s.raftLog.Serve)})
 }
 
 // listen serves the socket until ctx ends. greet, which may be nil, is for readers' connections.
@@ -61,18 +62,18 @@ func (s *node) listen(ctx context.Context, readers http.Handler, greet func() fu
 		go func() { _ = server.Serve(ln) }() // It ends only by Close.
 		defer server.Close()
 	}
-	opening := awaitOpening(ctx, s.ready)
+	opening := awaitOpening(ctx, s.hasMetVoters, s.ready)
 	listener.Serve(ctx, s.Listener, listener.Config{
 		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Lag: s.Folder.Schedule.Lag, Sockets: s.sockets, Refused: s.metrics.connection, Logger: s.Logger,
 		LargestReport: s.ingest.LargestReport, SinceClose: s.sinceClose, Busy: s.ingest.Gathering, KeysReplaced: s.renewed.grown, Instead: s.consoleTLS,
 		Routes: append([]listener.Route{
 			{Protocol: "h2", Greet: greet, Serve: public.Admit},
 			{Protocol: "http/1.1", Greet: greet, Serve: public.Admit},
-			{Protocol: wire.ReportProtocol, Role: identity.Collector, Open: s.ready, Soon: opening.soon, Hold: s.ingest.Gathering, Resume: true, Serve: opening.before(s.ingest.ServeLink)},
-			{Protocol: join.Protocol, Open: s.ready, Serve: func(conn net.Conn, _ identity.Identity) { s.serveJoin(ctx, conn) }},
-			{Protocol: revokedProtocol, Role: identity.Aggregator, Serve: s.serveSwap},
-			{Protocol: peerProtocol, Role: identity.Aggregator, Serve: s.fromPeer(func(conn net.Conn, _ uint64) {
-				private.Admit(conn, identity.Identity{})
+			{Protocol: wire.ReportProtocol, Role: principal.Collector, Open: s.ingest.TakesNewLinks, Soon: opening.soon, Hold: s.ingest.Gathering, Resume: true, Serve: opening.before(s.ingest.ServeLink)},
+			{Protocol: join.Protocol, Open: s.ready, Serve: func(conn net.Conn, _ principal.Identity) { s.serveJoin(ctx, conn) }},
+			{Protocol: revokedProtocol, Role: principal.Aggregator, Serve: s.serveSwap},
+			{Protocol: peerProtocol, Role: principal.Aggregator, Serve: s.fromPeer(func(conn net.Conn, _ uint64) {
+				private.Admit(conn, principal.Identity{})
 			})},
 		}, more...),
 	})
@@ -167,6 +168,9 @@ func (s *node) dialTLS(ctx context.Context, m raftlog.Member, protocol string) (
 	if err := conn.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		s.explainHandshake(m, err)
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("%w: %w", raftlog.ErrSwamped, err)
+		}
 		return nil, err
 	}
 	if who, _ := identity.Peer(conn.ConnectionState()); who != peerIdentity(m.ID) {

@@ -10,8 +10,8 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
 	"github.com/quorvet/quorvet/internal/aggregator/window"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
@@ -101,7 +101,7 @@ func (r relay) alerted(window int64) lineset.Bitmap {
 	if err != nil {
 		r.node.Logger.Warn("cannot read the recent alerts for suspects", "window", window, "error", err)
 	}
-	lines, _, _ := lineset.DecodePacked(nil, packed, placement.MaxLines) // There are none after an error.
+	lines, _, _ := lineset.DecodePacked(nil, packed, topology.MaxLines) // There are none after an error.
 	alerted := lineset.NewBitmap(int(slices.Max(append(lines, 0))) + 1)
 	alerted.Add(lines...)
 	return alerted

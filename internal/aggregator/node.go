@@ -82,7 +82,7 @@ func (s *node) openFolder(config Config, store *state.Store) (err error) {
 func (s *node) wireOwner(from source, voter ingest.Voter, windows window.Config) {
 	s.source, s.reports, s.metrics = from, reports.New(s.store.Head, s.clock.Now), newMetrics(s)
 	s.ingest = ingest.New(ingest.Config{
-		Reports: s.reports, Head: s.store.Head, Now: s.clock.Now, Lead: s.clock.Lead, Ready: s.ready, Answered: s.metrics.report, WarmupReports: &s.warmupReports, Voter: voter,
+		Self: s.id, Reports: s.reports, Head: s.store.Head, Now: s.clock.Now, Lead: s.clock.Lead, Ready: s.ready, Answered: s.metrics.report, WarmupReports: &s.warmupReports, Voter: voter,
 		Polling: func(collector uint32, windows int) {
 			s.scorers.SetPolling(collector, windows)
 			s.warmupReports.SetPolling(collector, windows)

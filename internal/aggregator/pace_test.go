@@ -11,7 +11,7 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -33,7 +33,7 @@ func TestOneTokensFloodIsSlowedAndHoldsUpNoOther(t *testing.T) {
 			})
 		}
 		time.Sleep(time.Second)
-		other, asked := c.Client(identity.Reader), time.Now()
+		other, asked := c.Client(principal.Reader), time.Now()
 		for range 10 {
 			must.Get(other.Me(t.Context()))
 		}
@@ -50,7 +50,7 @@ func TestOneTokensLongPollsAreBounded(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		var refused atomic.Int64
 		var calls sync.WaitGroup
-		reader, path := c.Client(identity.Reader), fmt.Sprintf("/v1/windows/%d?wait=30s", c.Schedule.At(time.Now())+2)
+		reader, path := c.Client(principal.Reader), fmt.Sprintf("/v1/windows/%d?wait=30s", c.Schedule.At(time.Now())+2)
 		for range 4100 {
 			time.Sleep(time.Millisecond)
 			calls.Go(func() {
@@ -70,7 +70,7 @@ func TestARevocationEndsRequestsThatAwaitTheirTurn(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		var served atomic.Int64
 		var calls sync.WaitGroup
-		reader, operator := c.Client(identity.Reader), c.Operator()
+		reader, operator := c.Client(principal.Reader), c.Operator()
 		who := must.Get(reader.Me(t.Context()))
 		must.Get(operator.Me(t.Context()))
 		for range 100 {

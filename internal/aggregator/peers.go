@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -35,8 +35,8 @@ func (s *node) lineage() uint64 {
 	return noLineage
 }
 
-func peerIdentity(id uint64) identity.Identity {
-	return identity.Identity{Role: identity.Aggregator, Name: strconv.FormatUint(id-1, 10)}
+func peerIdentity(id uint64) principal.Identity {
+	return principal.Identity{Role: principal.Aggregator, Name: strconv.FormatUint(id-1, 10)}
 }
 
 // isRemoved goes by the folder as well as the state, so it knows of removals that an old or restored disk does not.
@@ -63,8 +63,8 @@ func (s *node) guardDialled(conn *tls.Conn, id uint64, protocol string, own func
 }
 
 // fromLog passes on the log's connections, for as long as their aggregators are not removed.
-func (s *node) fromLog(serve func(conn net.Conn, from uint64)) func(net.Conn, identity.Identity) {
-	return func(conn net.Conn, who identity.Identity) {
+func (s *node) fromLog(serve func(conn net.Conn, from uint64)) func(net.Conn, principal.Identity) {
+	return func(conn net.Conn, who principal.Identity) {
 		index, err := strconv.ParseUint(who.Name, 10, 32)
 		if err != nil || s.isRevoked(who) {
 			conn.Close()
@@ -75,7 +75,7 @@ func (s *node) fromLog(serve func(conn net.Conn, from uint64)) func(net.Conn, id
 }
 
 // fromPeer is fromLog for any other protocol among aggregators.
-func (s *node) fromPeer(serve func(conn net.Conn, from uint64)) func(net.Conn, identity.Identity) {
+func (s *node) fromPeer(serve func(conn net.Conn, from uint64)) func(net.Conn, principal.Identity) {
 	return s.fromLog(func(conn net.Conn, from uint64) {
 		var claim [8]byte
 		_ = conn.SetReadDeadline(time.Now().Add(dialTimeout))

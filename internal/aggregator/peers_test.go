@@ -38,6 +38,7 @@ func callAs(t *testing.T, c *simcluster.Cluster, from, to int, lineage uint64) (
 }
 
 func TestARemovedAggregatorIsNotHeardOnAConnectionThatWasOpen(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{}, func(t *testing.T, c *simcluster.Cluster) {
 		leader := c.Leader()
 		removed, kept := callAs(t, c, (leader+1)%5, leader, 0), callAs(t, c, (leader+2)%5, leader, 0)

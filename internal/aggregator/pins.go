@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/pki/join"
 	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -28,7 +28,7 @@ var errBehindPins = errors.New("this aggregator is behind the log")
 const savePinsCall peer.Method[state.Pins, bool] = "save-pins"
 
 // pinned goes by the folder as well as the state, like isEnded. The state wins a tie, so that all aggregators agree.
-func (s *node) pinned(collector string) identity.Pin {
+func (s *node) pinned(collector string) principal.Pin {
 	saved, logged := s.renewed.all().Pins[collector], s.store.Head().Pins[collector]
 	if logged.Serial >= saved.Serial {
 		return logged

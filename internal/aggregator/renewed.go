@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -121,7 +122,7 @@ func (f *renewalFile) missingFrom(head *state.Head) (commands []state.Command) {
 }
 
 // isEnded goes by the folder as well as the state, so it knows of renewals that an old or restored disk does not.
-func (s *node) isEnded(who identity.Identity, issued int64) bool {
+func (s *node) isEnded(who principal.Identity, issued int64) bool {
 	if !s.store.Head().Renewals.Ended(who, issued) && !s.renewed.all().Renewals.Ended(who, issued) {
 		return false
 	}
@@ -139,7 +140,7 @@ func (a *administration) FinishRenewals(ctx context.Context, request client.Rene
 		if err != nil {
 			return state.Refusal(fmt.Sprintf("certificate %d, of %v: %v", i+1, who, err))
 		}
-		if who.Role == identity.Collector && s.pinned(who.Name).Serial != 0 && !request.SkipJoined {
+		if who.Role == principal.Collector && s.pinned(who.Name).Serial != 0 && !request.SkipJoined {
 			return state.Refusal(fmt.Sprintf("collector %q has joined with a token, so only `quorvet admin join-token` replaces its key", who.Name))
 		}
 		key := state.RevocationKey(who)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -60,6 +61,7 @@ func fetcher(t *testing.T, c *simcluster.Cluster, credentials *identity.Credenti
 
 // The two renewals come within one second.
 func TestAFinishedRenewalEndsTheOldCertificate(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		home, names := must.Get(folder.LoadOperator(c.Dir)), c.CollectorNames()
 		c.StartCollectors(simcluster.Faulty())
@@ -128,7 +130,7 @@ func TestNobodyTrustsAnAggregatorsOldCertificateOnceItsRenewalIsFinished(t *test
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		home, dir := must.Get(folder.LoadOperator(c.Dir)), folder.AggregatorDir(c.Dir, 2)
 		c.StartCollector(c.CollectorNames()[0], nil)
-		stolen, reader := steal(t, dir), c.Client(identity.Reader, 0)
+		stolen, reader := steal(t, dir), c.Client(principal.Reader, 0)
 		swaps := func() bool {
 			conn := tls.Client(must.Get(c.Network.Start("thief").Dial(t.Context(), "tcp", c.Aggregators[0].Address)), stolen.ClientTLS("quorvet-revoked/2"))
 			defer conn.Close()
@@ -192,8 +194,8 @@ func TestARenewalIsNotFinishedIfThatWouldShutOutARunningAggregator(t *testing.T)
 				t.Errorf("for aggregator %d, it gave %v", index, err)
 			}
 		}
-		foreign := must.Get(must.Get(identity.NewAuthority(c.ID)).Issue(identity.Identity{Role: identity.Collector, Name: "x"}, time.Hour))
-		for _, text := range []string{string(foreign.Cert), "no PEM", string(must.Get(folder.LoadClient(c.Dir, identity.Reader)).CA)} {
+		foreign := must.Get(must.Get(identity.NewAuthority(c.ID)).Issue(principal.Identity{Role: principal.Collector, Name: "x"}, time.Hour))
+		for _, text := range []string{string(foreign.Cert), "no PEM", string(must.Get(folder.LoadClient(c.Dir, principal.Reader)).CA)} {
 			if err := c.Operator().FinishRenewal(t.Context(), client.Renewal{Certificates: []string{text}}); err == nil || !strings.Contains(err.Error(), "certificate 1") {
 				t.Errorf("%.30q gave %v", text, err)
 			}
@@ -204,7 +206,7 @@ func TestARenewalIsNotFinishedIfThatWouldShutOutARunningAggregator(t *testing.T)
 // Its connection to the removed one is already open.
 func TestAReaderWithAnOldCAFileLearnsOfARemovalFromAnyOtherAggregator(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		reader := c.Client(identity.Reader, 0)
+		reader := c.Client(principal.Reader, 0)
 		removed := reader.Pin(c.Aggregators[2].Address)
 		must.Get(removed.Me(t.Context()))
 		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
@@ -89,20 +89,20 @@ func (s *Server) wireRevocations() {
 }
 
 // Verify implements api.Verifier.
-func (s *node) Verify(token string) (identity.Identity, error) {
+func (s *node) Verify(token string) (principal.Identity, error) {
 	who, err := s.Folder.Tokens.Verify(token)
 	if s.isRevoked(who) {
-		return identity.Identity{}, fmt.Errorf("the token of %s %q is revoked", who.Role, who.Name)
+		return principal.Identity{}, fmt.Errorf("the token of %s %q is revoked", who.Role, who.Name)
 	}
 	return who, err
 }
 
-func (s *node) isRevoked(who identity.Identity) bool {
+func (s *node) isRevoked(who principal.Identity) bool {
 	head := s.store.Head()
 	return head.IsRevoked(who) || s.revoked.has(who, head)
 }
 
-func (s *node) serveSwap(conn net.Conn, who identity.Identity) {
+func (s *node) serveSwap(conn net.Conn, who principal.Identity) {
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(dialTimeout))
 	var theirs entries
@@ -261,7 +261,7 @@ func (s *Server) revokeAgain(ctx context.Context) error {
 	for _, revoke := range s.revoked.missingFrom(s.store.Head()) {
 		s.Logger.Warn("revoking again what a restore had undone", "role", revoke.Role, "name", revoke.Name)
 		var err error
-		if index, bad := strconv.Atoi(revoke.Name); bad == nil && revoke.Role == identity.Aggregator {
+		if index, bad := strconv.Atoi(revoke.Name); bad == nil && revoke.Role == principal.Aggregator {
 			err = s.admin.ChangeMembers(ctx, client.Membership{Action: "remove", Index: index}, revoke.Mark)
 		} else {
 			_, err = s.Submit(ctx, revoke)

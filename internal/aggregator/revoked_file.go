@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -99,9 +100,9 @@ func (f *revocationFile) assumeRemoved(indexes []int) {
 
 func (f *revocationFile) all() revocations { return *f.held.Load() }
 
-func (f *revocationFile) has(who identity.Identity, head *state.Head) bool {
-	return slices.ContainsFunc(state.RevokedTogether(who.Role), func(role identity.Role) bool {
-		key := state.RevocationKey(identity.Identity{Role: role, Name: who.Name})
+func (f *revocationFile) has(who principal.Identity, head *state.Head) bool {
+	return slices.ContainsFunc(state.RevokedTogether(who.Role), func(role principal.Role) bool {
+		key := state.RevocationKey(principal.Identity{Role: role, Name: who.Name})
 		r, found := f.all()[key]
 		return found && f.counts(key, r, head)
 	})
@@ -144,7 +145,7 @@ func (f *revocationFile) missingFrom(head *state.Head) (missing []*state.Revoke)
 	for key, r := range f.all() {
 		if _, committed := head.Revoked[key]; !committed && f.counts(key, r, head) {
 			role, name, _ := strings.Cut(key, "/")
-			missing = append(missing, &state.Revoke{Role: identity.Role(role), Name: name, Mark: r.Mark})
+			missing = append(missing, &state.Revoke{Role: principal.Role(role), Name: name, Mark: r.Mark})
 		}
 	}
 	return missing

@@ -13,8 +13,8 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -51,7 +51,7 @@ func TestARestoreBringsBackNoAggregatorThatWasRemoved(t *testing.T) {
 					must.Do(c.Operator(1).ChangeMembers(t.Context(), client.Membership{Action: "remove", Index: removed}))
 				})
 				start(c.Aggregators[:test.running])
-				reader := c.Client(identity.Reader, 1)
+				reader := c.Client(principal.Reader, 1)
 				c.Await("the restored cluster to serve", func() bool {
 					_, err := reader.Raw(t.Context(), "/v1/incidents")
 					return err == nil
@@ -69,13 +69,13 @@ func TestARestoreBringsBackNoAggregatorThatWasRemoved(t *testing.T) {
 }
 
 func revokeReader(t *testing.T, c *simcluster.Cluster) {
-	reader := must.Get(c.Client(identity.Reader).Me(t.Context()))
+	reader := must.Get(c.Client(principal.Reader).Me(t.Context()))
 	must.Do(c.Operator().Revoke(t.Context(), client.Revocation{Role: "reader", Name: reader.Name}))
 }
 
 // firstAnswer reads until a reader is served or refused.
 func firstAnswer(t *testing.T, c *simcluster.Cluster) error {
-	reader, err := c.Client(identity.Reader, 1), client.ErrUnavailable
+	reader, err := c.Client(principal.Reader, 1), client.ErrUnavailable
 	for began := time.Now(); errors.Is(err, client.ErrUnavailable) && time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
 		_, err = reader.Raw(t.Context(), "/v1/incidents")
 	}
@@ -97,7 +97,7 @@ func TestAnAggregatorThatLostItsDiskRefusesARevokedToken(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		restoreBefore(t, c, false, func() { revokeReader(t, c) })
 		start(c.Aggregators[:1])
-		if _, err := c.Client(identity.Reader, 0).Status(t.Context()); !errors.Is(err, client.ErrDenied) {
+		if _, err := c.Client(principal.Reader, 0).Status(t.Context()); !errors.Is(err, client.ErrDenied) {
 			t.Errorf("status gave %v", err)
 		}
 	})
@@ -160,13 +160,13 @@ func TestOnlyThisClustersRevocationsCount(t *testing.T) {
 			{fmt.Sprintf(`{"at_ms": %d}`, now-3600_000), false},
 			{fmt.Sprintf(`{"at_ms": %d}`, now), true}, // As 4fb5333 wrote it.
 		} {
-			name := must.Get(c.Client(identity.Reader).Me(t.Context())).Name
+			name := must.Get(c.Client(principal.Reader).Me(t.Context())).Name
 			c.Aggregators[0].Stop()
 			must.Do(os.WriteFile(revokedPath(c, 0), fmt.Appendf(nil, `{"reader/%s": %s}`, name, test.entry), 0o600))
 			c.Aggregators[0].Start()
 			time.Sleep(10 * time.Second)
 			for index := range c.Aggregators {
-				if _, err := c.Client(identity.Reader, index).Status(t.Context()); errors.Is(err, client.ErrDenied) != test.revoked {
+				if _, err := c.Client(principal.Reader, index).Status(t.Context()); errors.Is(err, client.ErrDenied) != test.revoked {
 					t.Errorf("with %s, aggregator %d gave %v", test.entry, index, err)
 				}
 			}

@@ -94,21 +94,6 @@ func (s *Server) makeRoom(leading context.Context) error {
 	return nil
 }
 
-// commitWindows waits for room, as it would for disks that stall.
-func (s *Server) commitWindows(ctx context.Context, commands []state.Command) error {
-	for s.raftLog.Status().Full {
-		if err := clock.Sleep(ctx, pulse/4); err != nil {
-			return err
-		}
-	}
-	if label, ok := commands[0].(*state.AppendRecord); ok {
-		commands = append([]state.Command{s.store.Seal(label)}, commands[1:]...)
-	}
-	s.store.SealLists(commands)
-	_, err := s.commitAll(ctx, commands)
-	return err
-}
-
 // needsRoom reports whether a command is large, or comes without end.
 func needsRoom(command state.Command) bool {
 	switch command.(type) {

@@ -59,6 +59,8 @@ type Server struct {
 	patience atomic.Int64
 	// questions counts the calls for evidence.
 	questions *semaphore.Weighted
+	// listLanes is held by the commits that end late lists.
+	listLanes *semaphore.Weighted
 	// readerWhys paces the questions to collectors that readers cause.
 	readerWhys  *rate.Limiter
 	lastReaders lastReaders
@@ -92,7 +94,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func open(config Config) (*Server, error) {
-	s := &Server{questions: semaphore.NewWeighted(mostQuestions), unrecorded: make(chan *state.RecordOnce, maxUnrecorded)}
+	s := &Server{questions: semaphore.NewWeighted(mostQuestions), listLanes: semaphore.NewWeighted(listLanes), unrecorded: make(chan *state.RecordOnce, maxUnrecorded)}
 	err := s.openFolder(config, state.NewStore(func(read func(raftlog.Reader) error) error { return s.raftLog.Read(read) }))
 	if err != nil {
 		return nil, err

@@ -78,6 +78,7 @@ func TestARunningClusterIsGivenSitesAndARestoreKeepsThem(t *testing.T) {
 
 // It stops all that it is told it may, and then checks both halves of the promise, and that no more could have been promised.
 func TestTheStatusSaysWhichAggregatorsAreSafeToStop(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 6, Sites: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		awaitSafe := func(want ...int) (status client.Status) {
 			t.Helper()

@@ -59,6 +59,7 @@ func TestOneAggregatorsRefusalEndsNoJoinThatAnotherGrants(t *testing.T) {
 }
 
 func TestOneAggregatorEndsNoJoinThatReachesNoOther(t *testing.T) {
+	lengthy.Test(t)
 	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
 		for addressesHeld := 1; addressesHeld <= len(r.Aggregators); addressesHeld++ {
 			m := r.machine()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -25,11 +26,11 @@ type tokenRecorder struct {
 }
 
 // Verify implements api.Verifier.
-func (r *tokenRecorder) Verify(token string) (identity.Identity, error) {
+func (r *tokenRecorder) Verify(token string) (principal.Identity, error) {
 	who, err := r.server.Verify(token)
 	end := identity.Expiry(token)
 	// A key gives only one such token for each of the two roles, and init and rekey make both.
-	comesWithKey := end.IsZero() && who.Name == string(who.Role) && (who.Role == identity.Reader || who.Role == identity.Operator)
+	comesWithKey := end.IsZero() && who.Name == string(who.Role) && (who.Role == principal.Reader || who.Role == principal.Operator)
 	if err == nil && !comesWithKey && identity.CheckExpiry(token, r.server.Now()) == nil {
 		r.meet(token, who.Name, func() string {
 			if end.IsZero() {

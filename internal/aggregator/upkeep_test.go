@@ -17,9 +17,9 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -91,8 +91,8 @@ func TestTheLogNamesExpiredCertificates(t *testing.T) {
 
 func TestATokenThatWasRevokedUnheardCannotVouch(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		operator, access := c.Operator(0), must.Get(folder.LoadClient(c.Dir, identity.Operator))
-		other := must.Get(must.Get(folder.LoadOperator(c.Dir)).IssueToken(identity.Identity{Role: identity.Operator, Name: "ana"}))
+		operator, access := c.Operator(0), must.Get(folder.LoadClient(c.Dir, principal.Operator))
+		other := must.Get(must.Get(folder.LoadOperator(c.Dir)).IssueToken(principal.Identity{Role: principal.Operator, Name: "ana"}))
 		ana := must.Get(client.New(client.Config{Addresses: []string{c.Aggregators[1].Address}, CA: access.CA, Token: other, Dial: c.Network.Start("ana").Dial}))
 		c.Aggregators[0].Stop()
 		time.Sleep(2 * time.Second)
@@ -133,7 +133,7 @@ func TestAReaderWithAnOldCAFileSendsARemovedAggregatorNoToken(t *testing.T) {
 			if time.Sleep(100 * time.Millisecond); run == 50 {
 				c.Aggregators[0].PowerOff()
 			}
-			reader := c.Client(identity.Reader, 0, 1, 2)
+			reader := c.Client(principal.Reader, 0, 1, 2)
 			if !refused(reader.Pin(removed.Address).Me(t.Context())) {
 				t.Fatal("the reader did not refuse the removed key")
 			}
@@ -148,7 +148,7 @@ func TestKnownIssueCurlAndBrowsersTrustARemovedAggregator(t *testing.T) {
 		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
 		must.Do(must.Get(folder.LoadOperator(c.Dir)).Distrust(2))
 		roots := x509.NewCertPool()
-		roots.AppendCertsFromPEM(must.Get(folder.LoadClient(c.Dir, identity.Reader)).CA)
+		roots.AppendCertsFromPEM(must.Get(folder.LoadClient(c.Dir, principal.Reader)).CA)
 		_, err := steal(t, folder.AggregatorDir(c.Dir, 2)).Leaf().Verify(x509.VerifyOptions{Roots: roots, DNSName: c.Aggregators[2].Host})
 		knownbug.Shows(t, err == nil, "with the new ca.pem, a plain check of the removed certificate gave the error %v", err)
 	})
@@ -159,7 +159,7 @@ func TestKnownIssueCurlAndBrowsersTrustARemovedAggregator(t *testing.T) {
 func TestLimitAReaderThatReachesOnlyARemovedAggregatorTrustsIt(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
-		if _, err := c.Client(identity.Reader, 2).Me(t.Context()); err != nil {
+		if _, err := c.Client(principal.Reader, 2).Me(t.Context()); err != nil {
 			t.Error(err)
 		}
 	})
@@ -172,7 +172,7 @@ func TestWhoeverHasTheNewCAFileRefusesARemovedAggregator(t *testing.T) {
 		must.Do(errors.Join(home.Distrust(2), home.WriteCollectors([]string{name})))
 		collector := must.Get(folder.LoadCollector(folder.CollectorDir(c.Dir, name))).Credentials
 		for index, a := range c.Aggregators {
-			_, asReader := c.Client(identity.Reader, index).Me(t.Context())
+			_, asReader := c.Client(principal.Reader, index).Me(t.Context())
 			socket := must.Get(c.Network.Start(name).Dial(t.Context(), "tcp", a.Address))
 			for _, err := range []error{asReader, tls.Client(socket, collector.ClientTLS("http/1.1")).Handshake()} {
 				if refused := err != nil && strings.Contains(err.Error(), "lists as removed"); refused != (index == 2) || !refused && err != nil {
@@ -217,7 +217,7 @@ func TestARunningCollectorRefusesARemovedAggregatorAtAnothersAddress(t *testing.
 func TestACutOffAggregatorStopsServingStatusToARevokedToken(t *testing.T) {
 	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		reader := c.Client(identity.Reader, 0)
+		reader := c.Client(principal.Reader, 0)
 		heal := c.Isolate(0)
 		time.Sleep(5 * time.Second)
 		must.Do(c.Operator(1).Revoke(t.Context(), client.Revocation{Role: "reader", Name: "reader"}))
@@ -256,8 +256,8 @@ func TestStatusAndVouchEndALongOutage(t *testing.T) {
 func TestARemovedAggregatorsFolderSignsNoToken(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
-		token := must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, 2))).Tokens.Issue(identity.Identity{Role: identity.Operator, Name: "thief"})
-		ca := must.Get(folder.LoadClient(c.Dir, identity.Reader)).CA
+		token := must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, 2))).Tokens.Issue(principal.Identity{Role: principal.Operator, Name: "thief"})
+		ca := must.Get(folder.LoadClient(c.Dir, principal.Reader)).CA
 		thief := must.Get(client.New(client.Config{Addresses: []string{c.Aggregators[0].Address}, CA: ca, Token: token, Dial: c.Network.Start("thief").Dial}))
 		if _, err := thief.Raw(t.Context(), "/v1/committees"); !errors.Is(err, client.ErrDenied) {
 			t.Errorf("a token that its folder signed asked who sits where, and got the error %v", err)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -40,12 +41,12 @@ func TestACrashForgetsNoAggregatorThatTheCollectorHadHeardOf(t *testing.T) {
 func runAssigned(t *testing.T, data string, a *wire.Assignment) {
 	synctest.Test(t, func(t *testing.T) {
 		ca := must.Get(identity.NewAuthority("test"))
-		node := func(role identity.Role) *identity.Credentials {
-			return must.Get(identity.New(must.Get(ca.Issue(identity.Identity{Role: role, Name: "0"}, time.Hour)), ca.Cert))
+		node := func(role principal.Role) *identity.Credentials {
+			return must.Get(identity.New(must.Get(ca.Issue(principal.Identity{Role: role, Name: "0"}, time.Hour)), ca.Cert))
 		}
 		dial := func(context.Context, string, string) (net.Conn, error) {
 			near, far := net.Pipe()
-			conn := tls.Server(far, node(identity.Aggregator).ServerTLS(wire.ReportProtocol))
+			conn := tls.Server(far, node(principal.Aggregator).ServerTLS(wire.ReportProtocol))
 			status := wire.Status{NowMS: time.Now().UnixMilli(), Revision: a.Revision}
 			go func() { _, _ = io.Copy(io.Discard, conn) }()
 			go func() {
@@ -53,7 +54,7 @@ func runAssigned(t *testing.T, data string, a *wire.Assignment) {
 			}()
 			return near, nil
 		}
-		c := must.Get(New(Config{Data: data, Window: window, Uplink: uplink.Config{Credentials: node(identity.Collector), Seeds: []string{"old:1"}, Dial: dial}}))
+		c := must.Get(New(Config{Data: data, Window: window, Uplink: uplink.Config{Credentials: node(principal.Collector), Seeds: []string{"old:1"}, Dial: dial}}))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		must.Do(c.Run(ctx))

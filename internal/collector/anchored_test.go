@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestARestartDoesNotEndACheck(t *testing.T) {
@@ -45,6 +46,7 @@ func TestAnAnchorClearsNoLineThatHasGotAnotherMetric(t *testing.T) {
 }
 
 func TestAFaultThatStartsNoTrueBaselineAlertsByItsAnchor(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		metric string

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -17,10 +18,10 @@ func TestARestartedCollectorStillRefusesARemovedAggregator(t *testing.T) {
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		authority := must.Get(identity.NewAuthority("test"))
-		own := must.Get(authority.Issue(identity.Identity{Role: identity.Collector, Name: "edge"}, time.Hour))
+		own := must.Get(authority.Issue(principal.Identity{Role: principal.Collector, Name: "edge"}, time.Hour))
 		var servers []*x509.Certificate
 		for index := range 3 {
-			pair := must.Get(authority.Issue(identity.Identity{Role: identity.Aggregator, Name: strconv.Itoa(index)}, time.Hour))
+			pair := must.Get(authority.Issue(principal.Identity{Role: principal.Aggregator, Name: strconv.Itoa(index)}, time.Hour))
 			servers = append(servers, must.Get(identity.ParseCertificate(pair.Cert)))
 		}
 		start := func(ca []byte, want ...bool) *Collector {
@@ -48,11 +49,11 @@ func TestAStolenAggregatorTurnsNoCollectorAgainstTheRest(t *testing.T) {
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		authority := must.Get(identity.NewAuthority("test"))
-		own := must.Get(authority.Issue(identity.Identity{Role: identity.Collector, Name: "edge"}, time.Hour))
-		honest := must.Get(authority.Issue(identity.Identity{Role: identity.Aggregator, Name: "0"}, time.Hour))
+		own := must.Get(authority.Issue(principal.Identity{Role: principal.Collector, Name: "edge"}, time.Hour))
+		honest := must.Get(authority.Issue(principal.Identity{Role: principal.Aggregator, Name: "0"}, time.Hour))
 		c := must.Get(New(Config{Data: data, Window: window, Uplink: uplink.Config{Credentials: must.Get(identity.New(own, authority.Cert))}}))
 		go c.keepDistrust(t.Context())
-		thief := must.Get(identity.New(must.Get(authority.Issue(identity.Identity{Role: identity.Aggregator, Name: "2"}, time.Hour)), authority.Cert))
+		thief := must.Get(identity.New(must.Get(authority.Issue(principal.Identity{Role: principal.Aggregator, Name: "2"}, time.Hour)), authority.Cert))
 		lie := identity.NewDistrust([]int{0, 1}, nil)
 		c.distrust.credentials.Hear(lie, must.Get(thief.SignNotice(lie))+" "+must.Get(thief.SignNotice(lie)))
 		c.distrust.save()

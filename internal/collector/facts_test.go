@@ -88,6 +88,7 @@ func TestOnlyAPingIsBlindToPorts(t *testing.T) {
 
 // The blackbox exporter's pings look like any other probe if all its other metrics are dropped.
 func TestOnlyAProbeThatIsKnownToConnectVouchesForASharedIP(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for row, blind := range map[string]bool{
 		"probe,line=L0 success=1":                      true,

@@ -30,8 +30,9 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -73,7 +74,7 @@ func newSite(t *testing.T, lag time.Duration) *site {
 	s := &site{t: t}
 	t.Cleanup(s.running.Wait)
 	err := folder.Init(dir, folder.Options{
-		Inventory: placement.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
+		Inventory: topology.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
 		Aggregators: []string{listener.Addr().String()}, Window: *window, Lag: lag, PerLine: collectors,
 	})
 	if err != nil {
@@ -98,7 +99,7 @@ func newSite(t *testing.T, lag time.Duration) *site {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
-	access := must.Get(folder.LoadClient(dir, identity.Operator))
+	access := must.Get(folder.LoadClient(dir, principal.Operator))
 	s.operator = must.Get(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: access.Token}))
 	s.ca = access.CA
 	t.Cleanup(s.operator.Close)
@@ -150,8 +151,8 @@ func (s *site) drill(poll time.Duration) (warmUp time.Duration) {
 // feedInflux polls with the official client. Each collector's poller has its own phase.
 func (s *site) feedInflux(poll time.Duration, options *influx.Options) {
 	for i, address := range s.addresses {
+		sender := influx.NewClientWithOptions("http://"+address, "any", options) // The first one writes to the options.
 		s.run(func(ctx context.Context) error {
-			sender := influx.NewClientWithOptions("http://"+address, "any", options)
 			defer sender.Close()
 			writer := sender.WriteAPI("org", "bucket")
 			time.Sleep(poll * time.Duration(i) / collectors)

@@ -13,6 +13,7 @@ import (
 
 // The folder is what that release left three windows into a fault on L3. Never change it.
 func TestAFaultSurvivesAnUpgrade(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const savedAfter = 630 * time.Second
 	data := t.TempDir()

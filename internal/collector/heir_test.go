@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/anchor"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestAnHeirCallsNoLineHealthyWithoutTheMetricOfItsFault(t *testing.T) {
@@ -124,6 +125,7 @@ func TestAnHeirReadsACachedCounterAsItsCommitteeDid(t *testing.T) {
 
 // The gauge crept up, so it was taken for a counter, and alerted when it stopped.
 func TestStatingAKindEndsTheAlertsOfTheWrongOne(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

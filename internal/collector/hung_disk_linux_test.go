@@ -8,11 +8,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The file is a pipe that holds less than the baselines, so the save hangs until the test reads on.
 func TestASaveThatHangsInAWriteHoldsUpNoReport(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

@@ -153,6 +153,7 @@ func TestOnlyALineThatHasMovedIsOfferedAgain(t *testing.T) {
 }
 
 func TestAFaultThatInheritedBaselinesAreTooWideToShowIsBlindUntilItIsRepaired(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, noise := range []float32{8, 14} {
 		synctest.Test(t, func(t *testing.T) {

@@ -254,13 +254,13 @@ func (p *plant) storyOverEndlessPast(fields string, states ...string) string {
 	p.data = p.t.TempDir()
 	p.restartAfter(0)
 	for range 380 {
-		p.say(0, "interface,line=L1 %s", fields)
+		p.say(0, "interface,line=L1 %s", strings.ReplaceAll(fields, "NOW", fmt.Sprint(time.Now().Unix())))
 		p.stream(window)
 	}
 	return story(p.sent(), 1)
 }
 
-const noErrors = "counters/in_errors=0"
+const noErrors, someTraffic = "counters/in_errors=0", "counters/in_errors=0,counters/in_octets=NOW000"
 
 func TestALineThatShowsNoLifeIsBlindUntilItsStateIsFound(t *testing.T) {
 	lengthy.Test(t)
@@ -298,15 +298,31 @@ func TestALineThatMovesWhileItsStateIsSoughtIsSoughtAgain(t *testing.T) {
 
 func TestALineWithNoStateIsBlindForAnHourAtMostOnADeepTopic(t *testing.T) {
 	lengthy.Test(t)
-	inPlant(t, onePartition, func(p *plant) { wantLetters(p.t, p.storyOverEndlessPast(noErrors), `\?{355,365}\.+`) })
+	inPlant(t, onePartition, func(p *plant) { wantLetters(p.t, p.storyOverEndlessPast(someTraffic), `\?{355,365}\.+`) })
 }
 
-// The plant also polls the line, whose modem says that it is up.
-func TestKnownIssueAStateThatIsOverAnHourOfReadingDeepIsReadLate(t *testing.T) {
+// An idle interface sends what one that is down does, so its line waits in both cases. The plant also polls the line, whose modem says that it is up.
+func TestAnInterfaceThatShowsNoLifeKeepsItsLineBlindUntilItsStateIsFound(t *testing.T) {
+	lengthy.Test(t)
+	for name, states := range map[string][]string{"idle": nil, "down": {"UP", "DOWN"}} {
+		t.Run(name, func(t *testing.T) {
+			inPlant(t, onePartition, func(p *plant) { wantLetters(p.t, p.storyOverEndlessPast(noErrors, states...), `\?+`) })
+		})
+	}
+}
+
+// The line's first link carries traffic. Its second has sent nothing since it went down, and that record has yet to be read.
+// To wait for the whole past would show it, but would blind every line with no state for as long.
+func TestKnownIssueASilentLinkThatIsOverAnHourOfReadingDeepIsReadLate(t *testing.T) {
 	lengthy.Test(t)
 	inPlant(t, onePartition, func(p *plant) {
-		got := p.storyOverEndlessPast(noErrors, "UP", "DOWN")
-		knownbug.Shows(p.t, strings.HasSuffix(got, "..."), "a line that is down reads %s", got)
+		p.stop()
+		for _, state := range []string{"UP", "DOWN"} {
+			p.say(0, "interface,line=L1,name=second oper-status=%q", state)
+			p.stream(time.Second)
+		}
+		got := p.storyOverEndlessPast(someTraffic)
+		knownbug.Shows(p.t, strings.HasSuffix(got, "..."), "a line with a link that is down reads %s", got)
 	})
 }
 

@@ -39,6 +39,7 @@ func (p *plant) streamAlso(windows int, key func(node int) string, nodes ...int)
 func secondKey(node int) string { return nodeName(node) + ":states" }
 
 func TestASecondPartitionThatANodeGainsLaterIsFound(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, key := range map[string]func(int) string{"named": secondKey, "opaque": func(int) string { return "states" }} {
 		t.Run(name, func(t *testing.T) {
@@ -73,6 +74,7 @@ func TestASubscriptionThatTheWholePlantGainsIsFound(t *testing.T) {
 }
 
 func TestANodeThatStartsLateIsFoundUnderAnyHash(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, name := range []string{"a strange hash", "opaque keys"} {
 		t.Run(name, func(t *testing.T) {

@@ -4,9 +4,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestACodeThatChangesSoonAfterItsWarmUpAlerts(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	changingAfter := func(windows int) (got string) {
 		synctest.Test(t, func(t *testing.T) {

@@ -63,3 +63,37 @@ func TestAFaultThatOnlyLateSamplesShowStillAlerts(t *testing.T) {
 		wantLetters(t, b.storyOfALaggingPoller(down, lag, 1, 10), `[.?]?A{1,2}[.?]+`)
 	})
 }
+
+// storyOfAPollerThatFallsBehind is like that, but the poller is on time until the fault has lasted for some seconds. From then on it is 13 s late.
+func (b *bench) storyOfAPollerThatFallsBehind(onTimeFor, faultyFor int) string {
+	const warm, lag = 600, 13
+	time.Sleep(time.Until(time.Now().Truncate(window).Add(window + time.Second/2)))
+	var waiting []string
+	for second := range warm + 250 {
+		faulty := second >= warm && second < warm+faultyFor
+		waiting = append(waiting, fmt.Sprintf("dsl,line=L0 snr_db=%.1f %d", pick(faulty, 8.0, 30)+0.3*b.random.NormFloat64(), time.Now().UnixMilli()))
+		if due := len(waiting) - pick(second >= warm+onTimeFor, lag, 0); due > 0 {
+			b.write("%s", strings.Join(waiting[:due], "\n"))
+			waiting = waiting[due:]
+		}
+		time.Sleep(time.Second)
+	}
+	got := story(b.sent(), 0)
+	return got[len(got)-25:]
+}
+
+func TestAnAlertDoesNotOutlastItsFaultBehindAPollerThatFallsAWindowBehind(t *testing.T) {
+	lengthy.Test(t)
+	type fault struct {
+		onTimeFor, faultyFor int
+		want                 string
+	}
+	eachCase(t, map[string]fault{
+		"it falls behind during the fault": {35, 50, `.A{3}\?{2}[.?]+`},
+		"it fell behind before":            {-25, 40, `.{2}A{2}[.?]+`},
+		"it stays behind":                  {35, 250, `.A{3}\?{12}A+`},
+	}, func(t *testing.T, _ string, c fault) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		wantLetters(t, b.storyOfAPollerThatFallsBehind(c.onTimeFor, c.faultyFor), c.want)
+	})
+}

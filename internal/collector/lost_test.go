@@ -113,6 +113,7 @@ func traffic(metric string, share *float64) func(string, int64) levels {
 }
 
 func TestAnEvacuatedLineRecoversFromAFaultThatHasNoLevel(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, fault := range map[string]func(window int64) levels{
 		"partial loss": func(window int64) levels { return levels{"probe_success": float64(min(1, window%5%3))} },

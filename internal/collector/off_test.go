@@ -85,3 +85,27 @@ func TestALineThatIsBlindAsItsPingsStopSaysThatItsCauseIsAwaited(t *testing.T) {
 		}
 	})
 }
+
+func TestACollectorStatesItsPollOnlyWhileItWatchesALine(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, second := newBench(t, "", assignment(0, names(0, 1))), 0
+		for _, step := range []struct {
+			state   string
+			windows int
+			want    float64
+		}{{"4", 80, 30}, {"5", 6, 30}, {"2", 6, 30}, {"4", 30, 30}, {"", 12, 0}} {
+			b.send(step.windows, func(int) []string {
+				second++
+				return pick(second%30 == 3 && step.state != "", []string{"onu,x=1 zxAnGponSrvOnuPhaseStatus=" + step.state}, nil)
+			})
+			var got wire.Reason
+			if why := b.reasons.find(wire.Now, wire.PollSubject+"L0"); len(why) > 0 {
+				got = why[0].Rounded(2)
+			}
+			if got.Value != step.want {
+				t.Errorf("in state %q it says %v", step.state, got)
+			}
+		}
+	})
+}

@@ -77,6 +77,7 @@ func (s *sumSender) run(windows int) {
 }
 
 func TestVerdictsOnDeltasOutlastACollectorsRestart(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, name := range []string{"rx.bytes", "if.in.errors"} {
 		synctest.Test(t, func(t *testing.T) {

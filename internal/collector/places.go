@@ -29,6 +29,8 @@ type placeTests struct {
 	savedFalls int
 	// reported has the findings of the last report, strongest first.
 	reported []places.Finding
+	// listed is what that report said of them.
+	listed []fdr.PlaceP
 
 	probed struct {
 		sync.Mutex
@@ -88,7 +90,7 @@ func (c *Collector) adoptPlacesLocked() {
 			continue
 		}
 		tests.accepted = acceptance.Serial
-		tests.gauges.Accept(func(yield func(int) bool) {
+		tests.gauges.Accept(r.assignment.Schedule().LastClosed(c.now()), func(yield func(int) bool) {
 			for _, name := range acceptance.Lines {
 				if line, has := r.index[name]; has && !yield(line) {
 					return
@@ -143,7 +145,31 @@ func (c *Collector) listPlacesLocked(window int64, duty *wire.Duty, values []flo
 		lines := c.lineTable.linesOf(f.Key)
 		return lines == nil || storm && places.Redundant(lines, values) || f.Dead && (!c.mayCallDeadLocked(lines) || c.lineTable.someLives(lines, f.Answered, values))
 	})
-	return places.Listed(tests.reported, len(duty.Lines))
+	tests.listed = places.Listed(tests.reported, len(duty.Lines))
+	return slices.Clone(tests.listed)
+}
+
+// witnessesLocked returns what the collector can say of repairs after the last report.
+func (c *Collector) witnessesLocked() map[string]*places.Witness {
+	witnesses := make(map[string]*places.Witness, len(c.lineTable.pools))
+	for at, pool := range c.lineTable.pools {
+		var witness *places.Witness
+		if !slices.ContainsFunc(c.places.listed, func(p fdr.PlaceP) bool { return p.Key == pool.Key || p.Key == pool.Key.Dead() }) {
+			witness = new(c.places.gauges.Witness(at))
+		}
+		witnesses[wire.PlaceSubject(pool.Key)] = witness
+	}
+	return witnesses
+}
+
+// repairOfLocked answers a question with a wire.RepairSubject. A place with too few lines here to be tested must not keep a ticket open.
+func (r *reasons) repairOfLocked(place string, onset int64) []wire.Reason {
+	witness, tested := r.witnesses[place]
+	untested := r.witnesses != nil && !tested
+	if untested || witness != nil && (onset == wire.Now || witness.Vouches(onset)) {
+		return []wire.Reason{{Metric: wire.Repaired}}
+	}
+	return nil
 }
 
 // deadAmong returns the keys under which the last report calls places dead.

@@ -7,11 +7,13 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // A step shows only as it happens, so its ticket would end with no repair.
 func TestACrashDoesNotForgetAPortsFall(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, calm := range []int{120, 130} { // One of the two is far from a regular save.
 		data, left, port := t.TempDir(), t.TempDir(), fdr.KeyOf("", "olt", "b")

@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/places"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // twoPorts has eight lines on each.
@@ -30,6 +31,7 @@ func (b *bench) wantPlaces(want ...fdr.PlaceKey) wire.Report {
 }
 
 func TestAPortThatIsSlightlyWorseIsReportedThroughARestart(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data, port := t.TempDir(), fdr.KeyOf("", "olt", "b")
 	synctest.Test(t, func(t *testing.T) {

@@ -19,35 +19,38 @@ import (
 )
 
 // A collector keeps its seats, which say which of three relays it reads. It may have to start while no aggregator can tell it.
-const seatsFile = "seats.json"
+const seatsFile, seatsVersion = "seats.json", 2
 
 // storedSeats is the form of seatsFile.
 type storedSeats struct {
 	Version int `json:"version"`
 	// Seats is by epoch.
 	Seats map[uint64]int `json:"seats"`
+	// Relayed has the nodes that relays feed, sorted. Version 1 lacks it.
+	Relayed []string `json:"relayed,omitempty"`
 }
 
 // relayFeed is the collector's side of its relays. Their samples are not logged, since a relay's queue has them after a crash.
 type relayFeed struct {
 	*relayed.Subscriber
-	// seats is the latest, which only adopt uses. unsaved holds any that is not on the disk yet.
-	seats   map[uint64]int
-	unsaved chan map[uint64]int
+	// latest is only used by adopt. unsaved holds any that is not on the disk yet.
+	latest  storedSeats
+	unsaved chan storedSeats
 }
 
 func (c *Collector) newRelayFeed() (*relayFeed, error) {
 	credentials, _ := c.config.Uplink.Credentials.(*identity.Credentials) // A simulation's stand-in is never given a relay.
-	stored, err := readJSON[storedSeats](c.disk, seatsFile, 1)
+	stored, err := readJSON[storedSeats](c.disk, seatsFile, seatsVersion)
 	subscriber := relayed.New(relayed.Config{Host: kafkaHost{c}, Credentials: credentials, Window: c.config.Window, Logger: c.logger, Dial: new(net.Dialer).DialContext})
-	return &relayFeed{subscriber, stored.Seats, make(chan map[uint64]int, 1)}, c.disk.setAside(seatsFile, err, c.logger)
+	return &relayFeed{subscriber, stored, make(chan storedSeats, 1)}, c.disk.setAside(seatsFile, err, c.logger)
 }
 
 // followRelays is called once the test has an assignment's lines. It waits for neither the disk nor the network.
 func (c *Collector) followRelays(a *wire.Assignment) {
-	seats := map[uint64]int{}
+	seats, nodes := map[uint64]int{}, relayedNodes(a)
+	c.forgetFormerRelays(a, nodes)
 	c.relays.Follow(a, func(epoch uint64) (int, bool) {
-		seat, known := c.relays.seats[epoch]
+		seat, known := c.relays.latest.Seats[epoch]
 		if told := c.uplink.Seat(epoch); told.Seats > 0 {
 			seat, known = told.Seat, true
 		}
@@ -56,15 +59,45 @@ func (c *Collector) followRelays(a *wire.Assignment) {
 		}
 		return seat, known
 	})
-	if maps.Equal(seats, c.relays.seats) {
+	if maps.Equal(seats, c.relays.latest.Seats) && slices.Equal(nodes, c.relays.latest.Relayed) {
 		return
 	}
-	c.relays.seats = seats
+	c.relays.latest = storedSeats{seatsVersion, seats, nodes}
 	select {
 	case <-c.relays.unsaved:
 	default:
 	}
-	c.relays.unsaved <- seats
+	c.relays.unsaved <- c.relays.latest
+}
+
+// relayedNodes returns those with a relay that has joined, sorted.
+func relayedNodes(a *wire.Assignment) (nodes []string) {
+	for _, duty := range a.Duties() {
+		for _, relayed := range duty.Relayed {
+			if slices.ContainsFunc(relayed.Relays, func(r wire.RelayContact) bool { return r.Key.Serial != 0 }) {
+				nodes = append(nodes, relayed.Nodes...)
+			}
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// forgetFormerRelays makes the states unknown on the nodes that no longer have a relay. It may have taken changes while the collector was down.
+func (c *Collector) forgetFormerRelays(a *wire.Assignment, relayed []string) {
+	var lines []string
+	for _, duty := range a.Duties() {
+		for _, wiring := range duty.Wiring {
+			_, was := slices.BinarySearch(c.relays.latest.Relayed, wiring.Node)
+			if _, is := slices.BinarySearch(relayed, wiring.Node); is || !was {
+				continue
+			}
+			for position := range wiring.Positions(len(duty.Lines)) {
+				lines = append(lines, duty.Lines[position])
+			}
+		}
+	}
+	kafkaHost{c}.ForgetStates(lines)
 }
 
 // keepSeats saves them until ctx ends.
@@ -74,7 +107,7 @@ func (c *Collector) keepSeats(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case seats := <-c.relays.unsaved:
-			text, _ := json.Marshal(storedSeats{1, seats}) // This type always encodes.
+			text, _ := json.Marshal(seats) // This type always encodes.
 			if err := c.disk.write(seatsFile, text); err != nil {
 				c.logger.Warn("cannot save the collector's seats, so after a restart it needs an aggregator to find its relays", "error", err)
 			}

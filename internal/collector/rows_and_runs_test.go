@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -115,25 +114,35 @@ func TestLimitAFaultyTargetThatIsSeldomPolledLooksLikeAnUplinkThatIsOutOfUse(t *
 	})
 }
 
-// The stalls lengthen the mean interval, until the polls between two of them look like the rows of one.
-func TestKnownIssueAPollerThatKeepsStallingIsTakenForUntaggedRows(t *testing.T) {
+// Either history leaves a long mean interval, against which the polls that follow look like the rows of one.
+func TestAPollerThatStopsStallingOrSpeedsUpIsNotTakenForUntaggedRows(t *testing.T) {
 	lengthy.Test(t)
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, 1)))
+	type history struct {
+		pause time.Duration
+		polls int
+	}
+	eachCase(t, map[string]history{"stalls": {40 * time.Second, 2}, "slow polls": {59 * time.Second, 1}}, func(t *testing.T, _ string, h history) {
+		b := newBench(t, "", assignment(0, names(0, 10)))
 		poll := func(seconds int) {
 			for range seconds {
-				b.write("snmp,line=L0 snr_db=%.1f %d", 38+0.3*b.random.NormFloat64(), time.Now().UnixMilli())
+				for line := range 10 {
+					b.write("snmp,line=L%d snr_db=%.1f %d", line, 38+0.3*b.random.NormFloat64(), time.Now().UnixMilli())
+				}
 				time.Sleep(time.Second)
 			}
 		}
 		poll(300)
 		for range 20 {
-			time.Sleep(40 * time.Second)
-			poll(2)
+			time.Sleep(h.pause)
+			poll(h.polls)
 		}
 		poll(200)
-		got := story(b.sent(), 0)
-		blamesFeed := strings.Contains(b.log.String(), "two values at one time")
-		knownbug.Shows(t, blamesFeed && strings.HasSuffix(got, "?"), "after the poller has recovered, a healthy line reads %s", got[len(got)-20:])
+		for line := range uint32(10) {
+			got := story(b.sent(), line)
+			wantLetters(t, got[len(got)-20:], `.?\.+`)
+		}
+		if log := b.log.String(); strings.Contains(log, "two values at one time") {
+			t.Errorf("the log is %s", log)
+		}
 	})
 }

@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // They are all taken again before the first is written, so some find no room. A second crash must not lose those.
 func TestACrashedRunsFilesStayUntilTheirReportIfTheyCannotAllBeWrittenAgain(t *testing.T) {
+	lengthy.Test(t)
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		const leastBytes = 8 // of a value that is no short decimal

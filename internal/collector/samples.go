@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -45,7 +46,12 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 			if log {
 				c.logLocked(ahead[:run], &when)
 			}
-			plain, i = plain+run, i+run-1
+			if c.detector.Missed(when.nanos) {
+				counts[delayed], first[delayed] = counts[delayed]+run, cmp.Or(first[delayed], s)
+			} else {
+				plain += run
+			}
+			i += run - 1
 			continue
 		}
 		at := when.Time

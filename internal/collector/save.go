@@ -62,7 +62,7 @@ func (c *Collector) restore(config *uplink.Config) error {
 	if err := errors.Join(c.disk.setAside(memoFile, memoErr, c.logger), c.disk.setAside(doubtsFile, doubtsErr, c.logger)); err != nil {
 		return err
 	}
-	if err := c.restorePlaces(); err != nil {
+	if err := errors.Join(c.restorePlaces(), c.restoreOffSpells()); err != nil {
 		return err
 	}
 	c.lineTable.wasAddressed = known.Addressed
@@ -86,7 +86,7 @@ func (c *Collector) saveRegularly(ctx context.Context) {
 	for windows := int64(2); !c.stopped.Load(); windows = min(2*windows, saveWindows) {
 		c.awaitSave(ctx, windows)
 		c.stopped.Store(ctx.Err() != nil)
-		err := errors.Join(c.save(), c.savePlaces())
+		err := errors.Join(c.save(), c.savePlaces(), c.saveOffSpells())
 		if c.stopped.Load() {
 			err = errors.Join(err, endSampleLog(err == nil && !c.owesFindings()))
 		}
@@ -110,6 +110,7 @@ func (c *Collector) awaitSave(ctx context.Context, windows int64) {
 		if samples() > before {
 			c.noteUnsaved(step)
 		}
+		c.saveOffSpellsInOutage()
 		c.mu.Lock()
 		checked, windows = c.memory.Unsaved() || c.places.gauges.Falls() > c.places.savedFalls, windows-step
 		c.mu.Unlock()

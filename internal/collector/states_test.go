@@ -113,6 +113,7 @@ func TestEachOfAModemsChannelsIsTested(t *testing.T) {
 }
 
 func TestALineWithMoreThanCanBeTestedIsBlindAndItsDeclaredMetricsStillAlert(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, flood := range []string{"vendor,x=1 m%d=7", "vendor,port=%d m=7"} {
 		synctest.Test(t, func(t *testing.T) {

@@ -44,6 +44,7 @@ func TestALineIsBlindOnceItsOnlySeriesOfAGaugeStops(t *testing.T) {
 var optionalLight = rules{"port_rx_power_dbm": {Optional: true}}
 
 func TestADeclaredGaugeThatStopsOnEveryLineBlindsThemUntilTheConfigSaysSo(t *testing.T) {
+	lengthy.Test(t)
 	eachCase(t, map[string]struct{ before, after string }{
 		"it is dropped":  {withLight, withoutLight},
 		"it is renamed":  {withLight, withoutLight + ",light_dbm=-20"},

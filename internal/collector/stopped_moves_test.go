@@ -3,9 +3,12 @@ package collector
 import (
 	"testing"
 	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestALineWhoseLightHasStoppedIsBlindAfterAMove(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestAReplicaTakesOverACounterFromAPollerThatFellBehind(t *testing.T) {
@@ -28,6 +30,7 @@ func TestAReplicaTakesOverACounterFromAPollerThatFellBehind(t *testing.T) {
 }
 
 func TestASecondSeriesDoesNotTakeOverBetweenSlowPolls(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, after := range []time.Duration{0, 20 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 // A modem that has lost its signal keeps trying, and a label names the step that it is at.
 func TestALinkIsHealthyAfterItsRepairWhateverLabelsItHadMeanwhile(t *testing.T) {
+	lengthy.Test(t)
 	steps := []string{"Silent", "Handshake", "Training", "Idle"}
 	type outage struct {
 		metric string

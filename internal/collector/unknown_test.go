@@ -55,6 +55,7 @@ func eachDirection(t *testing.T, test func(*testing.T, detect.Direction)) {
 
 // Nobody has its healthy level. A full repair to this level, and a partial repair of a line that was once better, give the same samples.
 func TestLimitALineWithNoAnchorStaysBlindAfterItsRepairUntilItIsAccepted(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	eachDirection(t, func(t *testing.T, bad detect.Direction) {
 		b := meetFaulty(t, "", bad)
@@ -71,6 +72,7 @@ func TestLimitALineWithNoAnchorStaysBlindAfterItsRepairUntilItIsAccepted(t *test
 }
 
 func TestADoubtOutlastsAnyOtherChange(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	eachDirection(t, func(t *testing.T, bad detect.Direction) {
 		b := meetFaulty(t, "", bad)

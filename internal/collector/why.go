@@ -1,13 +1,13 @@
 package collector
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/places"
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -28,15 +28,16 @@ type reasons struct {
 	// off has those that were off in the last window.
 	off map[string]bool
 	// awaited has those that had no verdict in it, and may turn out to be off at their next poll.
-	awaited map[string]bool
-	// lastOff has the latest spell of each line that has been off.
-	lastOff map[string]offSpell
+	awaited   map[string]bool
+	offSpells offSpells
+	// polls has, for each line of index, the time between its polls. It is 0 for those that had neither a verdict nor a cause.
+	polls []time.Duration
+	index map[string]int
+	// witnesses has one for each pool, by its wire.PlaceSubject. It is nil for a pool that the last report lists.
+	witnesses map[string]*places.Witness
 	// slowed has the silent lines that are probed slowly because of their modems' limits. The collector's lock guards it.
 	slowed map[string]bool
 }
-
-// An offSpell runs from the window of a line's last sign of life to the last in which it was off.
-type offSpell struct{ from, through int64 }
 
 var noPower = []wire.Reason{{Metric: wire.NoPower, Cause: wire.PowerLost}}
 
@@ -49,10 +50,19 @@ func (r *reasons) find(window int64, line string) []wire.Reason {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if name, asksOfPower := strings.CutPrefix(line, wire.PowerSubject); asksOfPower {
-		if spell, had := r.lastOff[name]; had && spell.from <= window && window <= spell.through {
+		if r.offSpells.covers(name, window) {
 			return noPower
 		}
 		return nil
+	}
+	if name, asksOfPolls := strings.CutPrefix(line, wire.PollSubject); asksOfPolls {
+		if at, known := r.index[name]; known && r.polls[at] > 0 {
+			return []wire.Reason{{Metric: wire.Polled, Value: r.polls[at].Seconds()}}
+		}
+		return nil
+	}
+	if place, asksOfRepair := strings.CutPrefix(line, wire.RepairSubject); asksOfRepair {
+		return r.repairOfLocked(place, window)
 	}
 	if interval := r.warming[line]; window == wire.Now && interval > 0 {
 		return []wire.Reason{{Metric: wire.WarmingUp, Value: interval.Seconds()}}
@@ -79,6 +89,7 @@ func (c *Collector) keepReasons() {
 	defer c.mu.Unlock()
 	r := &c.readings[len(c.readings)-1]
 	found := slices.Grow(c.placeReasonsLocked(), len(r.notable))
+	witnesses := c.witnessesLocked()
 	paused, awaited := map[string]bool{}, map[string]bool{}
 	for _, v := range r.notable {
 		if math.IsNaN(v.p) {
@@ -102,32 +113,24 @@ func (c *Collector) keepReasons() {
 	c.reasons.mu.Lock()
 	defer c.reasons.mu.Unlock()
 	c.noteOffLocked(r)
+	c.notePollsLocked(r)
+	c.reasons.witnesses = witnesses
 	c.reasons.paused, c.reasons.off, c.reasons.awaited = paused, r.off, awaited
 	c.reasons.recent.Add(r.window, found, max(256<<10, reasonBytes*len(r.lineTable.lines)))
 }
 
-// noteOffLocked takes the lines that are off in a window. The lock of the reasons is held too, which still have those of the window before.
-func (c *Collector) noteOffLocked(r *reading) {
-	known := &c.reasons
-	if known.lastOff == nil {
-		known.lastOff = map[string]offSpell{}
+// notePollsLocked lets the cluster tell a line on which its committee is split from one that it has lost. Both locks are held.
+func (c *Collector) notePollsLocked(r *reading) {
+	polls := c.reasons.polls[:0]
+	for line := range r.lineTable.lines {
+		polls = append(polls, c.detector.PollOf(line))
 	}
-	for name := range r.off {
-		spell := known.lastOff[name]
-		if !known.off[name] {
-			spell.from = r.window
-			if line, tested := c.lineTable.index[name]; tested {
-				spell.from = c.detector.OffSince(line, r.window)
-			}
+	for _, v := range r.notable {
+		if math.IsNaN(v.p) && c.detector.Cause(v.line) == "" {
+			polls[v.line] = 0
 		}
-		known.lastOff[name] = offSpell{spell.from, r.window}
 	}
-	if len(known.lastOff) > len(c.lineTable.lines) {
-		maps.DeleteFunc(known.lastOff, func(name string, _ offSpell) bool {
-			_, tested := c.lineTable.index[name]
-			return !tested
-		})
-	}
+	c.reasons.polls, c.reasons.index = polls, r.lineTable.index
 }
 
 // noteWarming lets the cluster tell a new region that is polled from one that is not. The collector's lock is held.

@@ -54,7 +54,14 @@ func NewWindowPrinter(out, notices io.Writer, format Format) *WindowPrinter {
 
 // Print writes one window. In JSON it is an object on a line of its own.
 func (p *WindowPrinter) Print(w *client.Window) error {
-	return p.print(w, headline(w.Summary), w.BlindLines > 0, w.Summary, w.Alerts)
+	// A record in the API has these counts even at 0. A summary leaves them out, and its bytes may not change.
+	record := struct {
+		client.Summary
+		OffLines    int            `json:"off_lines"`
+		PlaceAlerts int            `json:"place_alerts"`
+		Alerts      []client.Alert `json:"alerts"`
+	}{w.Summary, w.OffLines, w.PlaceAlerts, w.Alerts}
+	return p.print(record, headline(w.Summary), w.BlindLines > 0, w.Summary, w.Alerts)
 }
 
 // PrintLate writes one late list, in the same way.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/facts"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // massRetirement is the share of a sync's lines whose retirement suggests a wrong filter, or a token that has lost its rights.
@@ -16,7 +16,7 @@ const massRetirement = 0.1
 
 // A Plan is what one pass has found.
 type Plan struct {
-	Put    []placement.Row
+	Put    []topology.Row
 	Retire []string
 	// Unchanged counts the lines that agree already.
 	Unchanged int
@@ -58,7 +58,7 @@ func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error])
 	}
 	for _, e := range listed.entries {
 		if e.err == nil && !e.found { // The cluster would refuse the whole edit.
-			e.err = placement.CheckNewLine(e.row.Line)
+			e.err = topology.CheckNewLine(e.row.Line)
 		}
 	}
 	faulty, err := s.faultyLines()
@@ -121,7 +121,7 @@ func (e *entry) match(line client.Line) {
 }
 
 // withFactsOf fills in what a row leaves out from the line that it replaces.
-func withFactsOf(line client.Line, row placement.Row) placement.Row {
+func withFactsOf(line client.Line, row topology.Row) topology.Row {
 	place := row.Placed(placeOf(line))
 	row.Region, row.Node, row.Port = &place.Region, &place.Node, &place.Port
 	if address, err := facts.ParseAddress(line.Address); err == nil && row.Address == nil && line.AddressTakenBy == "" {
@@ -139,11 +139,11 @@ func withFactsOf(line client.Line, row placement.Row) placement.Row {
 	return row
 }
 
-func placeOf(line client.Line) placement.Place {
-	return placement.Place{Region: line.Region, Node: line.Node, Port: line.Port}
+func placeOf(line client.Line) topology.Place {
+	return topology.Place{Region: line.Region, Node: line.Node, Port: line.Port}
 }
 
-func agree(row placement.Row, line client.Line) bool {
+func agree(row topology.Row, line client.Line) bool {
 	return row.Placed(placeOf(line)) == placeOf(line) &&
 		(row.Address == nil || row.Address.String() == line.Address) &&
 		(row.PingLimit == nil || row.PingLimit.PerSecond() == line.PingLimit) &&

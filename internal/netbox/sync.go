@@ -11,7 +11,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/facts"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // The labels that a sync gives its lines.
@@ -36,7 +36,7 @@ type Sync struct {
 // An entry is what NetBox says of one object.
 type entry struct {
 	id  int64
-	row placement.Row
+	row topology.Row
 	// err says why it cannot be a line.
 	err error
 	// found says that its line is in the inventory, and agrees that it needs no put.
@@ -70,7 +70,7 @@ func (s Sync) read(ctx context.Context) (listing, error) {
 				lacked[column] = err
 			case err != nil:
 				return err
-			case column != "line" && column != "address" && placement.IsSpreadsheetError(cell): // It was imported in place of a value.
+			case column != "line" && column != "address" && topology.IsSpreadsheetError(cell): // It was imported in place of a value.
 			default:
 				cells[column], filled[column] = cell, filled[column] || cell != ""
 			}
@@ -87,12 +87,12 @@ func (s Sync) read(ctx context.Context) (listing, error) {
 }
 
 func (s Sync) paths() (map[string]string, error) {
-	if mark, err := placement.NewRow("any", map[string]string{SourceLabel: s.Source}); err != nil || s.Source == "" || mark.Labels[0].Value != s.Source {
+	if mark, err := topology.NewRow("any", map[string]string{SourceLabel: s.Source}); err != nil || s.Source == "" || mark.Labels[0].Value != s.Source {
 		return nil, fmt.Errorf("%q cannot name a source: use a plain word", s.Source)
 	}
 	paths := map[string]string{"line": "name", "address": "primary_ip.address"}
 	for spelt, path := range s.Columns {
-		column, err := placement.ColumnName(spelt)
+		column, err := topology.ColumnName(spelt)
 		if err != nil {
 			return nil, err
 		}
@@ -110,9 +110,9 @@ func (l *listing) add(id int64, cells map[string]string) {
 		cells["address"] = address
 	}
 	e := &entry{id: id}
-	e.row, e.err = placement.NewRow(name, cells)
+	e.row, e.err = topology.NewRow(name, cells)
 	if other, twice := l.byName[e.row.Line]; twice {
-		repeated := fmt.Errorf("the name is %w", placement.ErrDuplicate)
+		repeated := fmt.Errorf("the name is %w", topology.ErrDuplicate)
 		e.err, other.err = cmp.Or(e.err, repeated), cmp.Or(other.err, repeated)
 	}
 	l.entries, l.byName[e.row.Line], l.byObject[cells[ObjectLabel]] = append(l.entries, e), e, e

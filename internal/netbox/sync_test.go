@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -88,7 +88,7 @@ func (s *standIn) plan(t *testing.T, inventory []client.Line) (Plan, error) {
 // synced returns the inventory after a first sync.
 func (s *standIn) synced(t *testing.T) (lines []client.Line) {
 	for _, row := range must.Get(s.plan(t, nil)).Put {
-		place := row.Placed(placement.Place{})
+		place := row.Placed(topology.Place{})
 		line := client.Line{Line: row.Line, Region: place.Region, Node: place.Node, Port: place.Port, Address: row.Address.String(), Labels: map[string]string{}}
 		for _, label := range row.Labels {
 			line.Labels[label.Name] = label.Value

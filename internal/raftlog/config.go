@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quorvet/quorvet/internal/raftlog/core"
+	"github.com/quorvet/quorvet/internal/raftlog/mesh"
 	"github.com/quorvet/quorvet/internal/support/volatile"
 )
 
@@ -102,6 +103,8 @@ var (
 	ErrForked = errors.New("this replica's disk is from before the cluster grew, and has run without the newer members")
 	// ErrStopped says that Run has returned.
 	ErrStopped = errors.New("the log has stopped")
+	// ErrSwamped is for a Dial to wrap if it connected, and ran out of time in the handshake. The next is given longer.
+	ErrSwamped = mesh.ErrSwamped
 )
 
 // RestoreOptions describes a cluster that is founded anew from a backup.

@@ -18,6 +18,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector"
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/relayed"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -42,7 +43,7 @@ func newBench(t *testing.T, data string) *bench {
 }
 
 func (b *bench) credentials(name string) *identity.Credentials {
-	return must.Get(identity.New(must.Get(b.authority.Issue(identity.Identity{Role: identity.Collector, Name: name}, time.Hour)), b.authority.Cert))
+	return must.Get(identity.New(must.Get(b.authority.Issue(principal.Identity{Role: principal.Collector, Name: name}, time.Hour)), b.authority.Cert))
 }
 
 // start returns the address at which members connect.

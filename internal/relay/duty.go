@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/durable"
@@ -58,6 +59,7 @@ func (r *Relay) adopt(told wire.RelayDuty) {
 	defer r.mu.Unlock()
 	r.commitLocked()
 	r.duty.Store(d)
+	forgot := r.forgetEarlierTermsLocked(before.RelayDuty, told)
 	gone := r.streams
 	r.streams = map[wire.StreamID]*stream{}
 	for _, listed := range told.Streams {
@@ -65,8 +67,11 @@ func (r *Relay) adopt(told wire.RelayDuty) {
 		r.streams[listed.StreamID] = s
 		delete(gone, listed.StreamID)
 		gained := versions[listed.StreamID] != listed.Version && s.setLines(listed.Lines, &r.shelf)
+		if forgot[listed.StreamID] {
+			s.opening = nil
+		}
 		for name, m := range s.readers {
-			if gained || d.paces[seat{listed.StreamID, name}] == nil || m.valid() != nil {
+			if gained || forgot[listed.StreamID] || d.paces[seat{listed.StreamID, name}] == nil || m.valid() != nil {
 				m.socket.Close()
 			}
 		}
@@ -80,14 +85,17 @@ func (r *Relay) adopt(told wire.RelayDuty) {
 	signal(r.adopted)
 }
 
-func (r *Relay) pinned(collector string) identity.Pin { return r.duty.Load().members[collector].Key }
+func (r *Relay) pinned(collector string) principal.Pin { return r.duty.Load().members[collector].Key }
 
-func (r *Relay) ended(who identity.Identity, issued int64) bool {
+func (r *Relay) ended(who principal.Identity, issued int64) bool {
 	m, feeds := r.duty.Load().members[who.Name]
 	return !feeds || issued < m.Renewed
 }
 
 func (r *Relay) saveDuty() error {
+	if err := r.logForgotten(); err != nil { // With the earlier duty, a restart forgets them again.
+		return err
+	}
 	text, _ := json.Marshal(storedDuty{1, r.config.Credentials.Listed(), r.duty.Load().RelayDuty}) // It is plain data.
 	return durable.Replace(filepath.Join(r.config.Data, dutyFile), 0o600, durable.Bytes(text))
 }

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -38,6 +39,7 @@ func (r *Relay) followDuty(ctx context.Context) {
 	defer transport.CloseIdleConnections()
 	client := &http.Client{Transport: transport, Timeout: dutyTimeout}
 	warning, unsaved := rate.Sometimes{Interval: time.Minute}, false
+	noteAsked := sync.OnceFunc(func() { close(r.asked) })
 	for turn, failures, asked := rand.N(1000), 0, ""; ctx.Err() == nil; {
 		all := r.Addresses()
 		if !slices.Contains(all, asked) {
@@ -60,6 +62,9 @@ func (r *Relay) followDuty(ctx context.Context) {
 			failures++
 			asked = ""
 			transport.CloseIdleConnections()
+		}
+		if failures == 0 || failures >= len(all) {
+			noteAsked()
 		}
 		if failures >= len(all) && ctx.Err() == nil {
 			warning.Do(func() {

@@ -22,7 +22,7 @@ import (
 //	body    its kind in 1 byte, a place in 8, and a chunk
 const (
 	// journalFolder has the format's number.
-	journalFolder = "journal-1"
+	journalFolder = "journal-2"
 	recordHeader  = 12
 	bodyHeader    = 9
 )
@@ -34,6 +34,8 @@ const (
 	recordSamples recordKind = iota + 1
 	// recordHeld has some series' held values.
 	recordHeld
+	// recordForgotten has an entry for each series that was dropped at the start of its node's term.
+	recordForgotten
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

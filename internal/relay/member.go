@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/internal/collector/relayed"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
@@ -81,12 +82,12 @@ func (r *Relay) serveMember(ctx context.Context, socket net.Conn, conn *tls.Conn
 }
 
 // admit enters a member in its stream, in place of any earlier connection of the same collector.
-func (r *Relay) admit(m *member, who identity.Identity, wanted relayed.Subscription) (*opening, error) {
+func (r *Relay) admit(m *member, who principal.Identity, wanted relayed.Subscription) (*opening, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	pace := r.duty.Load().paces[seat{wanted.StreamID, who.Name}]
 	switch {
-	case who.Role != identity.Collector || pace == nil:
+	case who.Role != principal.Collector || pace == nil:
 		return nil, fmt.Errorf("%v is not one that this relay feeds in committee %d", who, wanted.Committee)
 	case m.valid() != nil: // The duty may have changed since the handshake.
 		return nil, m.valid()
@@ -119,7 +120,7 @@ func (m *member) readPings() {
 	for {
 		_ = m.conn.SetReadDeadline(time.Now().Add(stalledFor))
 		kind, body, err := wire.ReadFrame(m.conn, relayed.LargestRequest)
-		if err != nil || kind != relayed.KindPing {
+		if err != nil || kind != relayed.KindPing || m.valid() != nil {
 			return
 		}
 		m.ping.Store(&body)

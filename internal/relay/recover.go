@@ -50,6 +50,8 @@ func (p *replay) take(kind recordKind, place uint64, chunk []byte) error {
 		}
 		switch {
 		case s == nil || s.line == nil:
+		case kind == recordForgotten:
+			p.drop(s)
 		case kind == recordSamples:
 			p.passOnLocked(s, e)
 		default:

@@ -45,6 +45,9 @@ type Relay struct {
 	config  Config
 	journal *journal
 	counts  counts
+	began   time.Time
+	// asked is closed once every aggregator has been tried for the duty, or one has given it.
+	asked chan struct{}
 	// duty is nil until it has had one.
 	duty     atomic.Pointer[duty]
 	adopted  chan struct{} // signals a new duty
@@ -56,11 +59,13 @@ type Relay struct {
 	queue
 	// logging has the samples that are not in the journal yet.
 	logging relayed.Chunk
+	// forgotten has the series that the journal must drop too, before the duty is saved.
+	forgotten []uint64
 }
 
 // New returns a relay with what its data folder holds.
 func New(config Config) (*Relay, error) {
-	r := &Relay{config: config, adopted: make(chan struct{}, 1), rejected: make(chan struct{}, 1)}
+	r := &Relay{config: config, began: time.Now(), asked: make(chan struct{}), adopted: make(chan struct{}, 1), rejected: make(chan struct{}, 1)}
 	r.shelf = shelf{lines: map[string]*line{}, lastNumber: uint64(time.Now().UnixMicro())}
 	r.queue = queue{streams: map[wire.StreamID]*stream{}}
 	config.Credentials.Pinned, config.Credentials.Ended = r.pinned, r.ended
@@ -78,7 +83,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { r.stopped.Store(true) })
 	group.Go(func() error { r.followDuty(ctx); return nil })
 	group.Go(func() error { r.keepJournal(ctx); return nil })
-	group.Go(func() error { return r.serveMembers(ctx) })
+	group.Go(func() error { r.awaitFirstAnswer(ctx); return r.serveMembers(ctx) })
 	group.Go(func() error {
 		for clock.Sleep(ctx, time.Second) == nil {
 			r.mu.Lock()

@@ -47,6 +47,8 @@ type series struct {
 	held   uint8
 	// loggedIn is the journal's era in which it was last defined there.
 	loggedIn uint32
+	// taken is when this run last took a sample of it, by Relay.seconds. It is 0 if it has taken none.
+	taken uint32
 }
 
 type value struct {

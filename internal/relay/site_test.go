@@ -24,9 +24,10 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/relays"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/pki/join"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
@@ -76,7 +77,7 @@ func newSite(t *testing.T, collectors, perLine int) *site {
 	}
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	must.Do(folder.Init(s.dir, folder.Options{
-		Inventory: must.Get(placement.ReadInventory(strings.NewReader(inventory), nil)), Collectors: placement.SyntheticCollectors(collectors),
+		Inventory: must.Get(topology.ReadInventory(strings.NewReader(inventory), nil)), Collectors: placement.SyntheticCollectors(collectors),
 		Aggregators: []string{listener.Addr().String()}, Window: window, PerLine: perLine,
 	}))
 	home := must.Get(folder.LoadAggregator(folder.AggregatorDir(s.dir, 0)))
@@ -87,7 +88,7 @@ func newSite(t *testing.T, collectors, perLine int) *site {
 		s.startCollector(i)
 	}
 	s.run("poller", s.poll)
-	s.operator = must.Get(client.New(must.Get(cluster.Access(s.dir, identity.Operator))))
+	s.operator = must.Get(client.New(must.Get(cluster.Access(s.dir, principal.Operator))))
 	t.Cleanup(s.operator.Close)
 	s.until("the cluster decides", func(*client.Window) bool { return true })
 	return s

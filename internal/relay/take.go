@@ -20,12 +20,13 @@ func (*Relay) CatalogueBytes() int { return 320 << 20 }
 func (r *Relay) Take(samples []feed.Sample, _ bool, receipt *feed.Receipt) {
 	var counts [outcomeCount]int
 	var examples [outcomeCount]*feed.Sample
+	now := r.seconds()
 	r.mu.Lock()
 	if receipt.Keep == nil {
 		receipt.Keep = r.keeper(r.place + 1)
 	}
 	for i := range samples {
-		what := r.takeLocked(&samples[i], receipt)
+		what := r.takeLocked(&samples[i], receipt, now)
 		counts[what]++
 		examples[what] = &samples[i]
 	}
@@ -43,7 +44,7 @@ func (r *Relay) Take(samples []feed.Sample, _ bool, receipt *feed.Receipt) {
 	}
 }
 
-func (r *Relay) takeLocked(sample *feed.Sample, receipt *feed.Receipt) outcome {
+func (r *Relay) takeLocked(sample *feed.Sample, receipt *feed.Receipt, now uint32) outcome {
 	s, _ := sample.Route.(*series)
 	if s == nil || s.line == nil {
 		s = r.find(sample.Series)
@@ -55,6 +56,7 @@ func (r *Relay) takeLocked(sample *feed.Sample, receipt *feed.Receipt) outcome {
 		return unassigned
 	}
 	e := relayed.Entry{Series: s.number, At: dateOf(sample, receipt), Value: sample.Value, Word: sample.Word[:min(len(sample.Word), longestWord)]}
+	s.taken = now
 	r.passOnLocked(s, &e)
 	r.logLocked(s, &e)
 	if s.line.streams == nil {

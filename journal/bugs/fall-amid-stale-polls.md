@@ -14,7 +14,7 @@ Found by the last tester of the fixes for series.
 | --- | --- |
 | A zero waits for the next poll, and the two give one rate | It finds every fall in its second window. But the tails never see a zero, so nothing would allow for two stale polls in a row. It was dropped for that, unmeasured. |
 | Spreading the rise alone | It still missed falls with a stale poll in every five. |
-| No need of three rises | A cache of 15 s made `lab/trial` invalid, with 6,522 windows at 1e-3 for 2,752. |
+| No need of three rises | A cache of 15 s made `audit/trial` invalid, with 6,522 windows at 1e-3 for 2,752. |
 | The same rule with a stated tolerance | Where 30% of polls were stale, false alerts rose from 2,872 to 8,437. So it applies only without one. |
 
 **After a move.** With a stale poll in every four or five, successors were blind in each, for good. Its zero passed for a fault that comes and goes.

@@ -1,6 +1,6 @@
 # A fall from a gauge's ceiling stayed weak
 
-Found by `lab/trial`.
+Found by `audit/trial`.
 
 **How it showed.** A fall of 19 dB stayed at p = 4e-7.
 

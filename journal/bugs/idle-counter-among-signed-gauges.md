@@ -1,6 +1,6 @@
 # An idle counter alerted among signed gauges
 
-Found by `lab/trial`.
+Found by `audit/trial`.
 
 **How it showed.** One healthy line alerted in 515 windows.
 

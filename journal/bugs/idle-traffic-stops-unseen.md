@@ -14,7 +14,7 @@ But at 45% and 70%, 19 healthy lines had up to 486 blind windows and 147 alerts 
 A run of zeros is evidence only against a stated law of idle spells. A household that is idle for a night gives the same samples as a stop. Learning that law takes days of history, in a new stored format. That was not tried.
 
 **What failed.** A run of zeros was tested against the series' own share of them, as if polls were idle independently. The stop then alerted from its 35th window.
-But healthy lines that go idle alerted too. In `lab/trial`, 15 of the 39 cases of idle traffic and calls became invalid, where none had been, and `idle-by-night` was at 1e-9 or less in 29% of its windows.
+But healthy lines that go idle alerted too. In `audit/trial`, 15 of the 39 cases of idle traffic and calls became invalid, where none had been, and `idle-by-night` was at 1e-9 or less in 29% of its windows.
 Up to the end of a night, its samples are those of a stop. So no test of them alone is right about both.
 
 **Test.** `TestKnownIssueTrafficThatIsOftenIdleStopsUnseen`. The same runs showed two other bugs, which are fixed: [a drift to zero](stopped-traffic-drifts-to-zero.md) and [a repair that never ended](stale-polls-keep-a-repair-alerting.md).

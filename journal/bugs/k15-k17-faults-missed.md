@@ -42,7 +42,7 @@ These are one run each, with the default seeds.
 
 | | before | after |
 | --- | --- | --- |
-| `lab/trial`: cases that fail, of 2,510 | 747 | 745 |
+| `audit/trial`: cases that fail, of 2,510 | 747 | 745 |
 | Fault windows that alert in `onts` (no other story changed) | 53.9% | 97.9% |
 | Healthy windows at 1e-7, and at 1e-9 | 1, 0 | 1, 0 |
 | `drills --all`: fault windows of `errors-rare/1s/quiet` that alert (only `errors-rare` changed) | 2,028 | 2,102 |
@@ -56,7 +56,7 @@ These are one run each, with the default seeds.
 
 | | 4fb5333 | 63919c3 | now |
 | --- | --- | --- | --- |
-| `lab/trial`: cases that fail, of 2,510 | 827 | 745 | 745 |
+| `audit/trial`: cases that fail, of 2,510 | 827 | 745 | 745 |
 | Those that are invalid, and those that alarm after a repair | 51, 33 | 0, 21 | 0, 25 |
 | Healthy windows at 1e-7, and at 1e-9 | 12,305, 12,073 | 1, 0 | 1, 0 |
 | Faults that are clear by their fourth window, at ten samples a window | 92.7% | 96.1% | 96.1% |

@@ -10,6 +10,6 @@ Found by the project's own trials.
 
 **Test.** `TestAGaugeThatHasOnlyRisenAlertsIfItsNameShowsItsKind`.
 
-**What failed.** A fall that ended far above all that the series had ever gained was also taken to show it. `lab/trial` then found healthy counters of bursty errors that alerted for good (story `any-kind`, seed 123). That rule was undone.
+**What failed.** A fall that ended far above all that the series had ever gained was also taken to show it. `audit/trial` then found healthy counters of bursty errors that alerted for good (story `any-kind`, seed 123). That rule was undone.
 
 **Still open.** Under an unknown name, a fall looks like a counter's restart: `TestKnownIssueAGaugeThatHasOnlyRisenFallsUnseen`, which now uses such a name.

@@ -19,7 +19,7 @@ The last was not kept: the level would lag behind a daily cycle, and it still mi
 Learning nothing while the count has evidence was tried too. From an evidence of 1.5, 3 and 4.5, it found 19, 17 and 16 of the 20 at three times the noise.
 But each time a healthy line alerted in `TestNoiseThatGrowsWithUseIsNoFault`, since a baseline that waits also stops following growing noise. So it was not kept.
 
-**Cost.** Obvious faults are clear in fewer of their windows in two of `lab/trial`'s stories: `lte-cqi` 78.8% for 80.6%, and `wifi-rssi` 91.7% for 92.0%. 4fb5333 had 73.6% and 90.4%. The real traces were not run again.
+**Cost.** Obvious faults are clear in fewer of their windows in two of `audit/trial`'s stories: `lte-cqi` 78.8% for 80.6%, and `wifi-rssi` 91.7% for 92.0%. 4fb5333 had 73.6% and 90.4%. The real traces were not run again.
 
 **Test.** `TestAStepOfFourTimesAWhiteNoiseAlertsAtOneSampleAWindow`. Still open: `TestKnownIssueASmallStepAtOneSampleAWindowIsMissed`.
 
@@ -33,4 +33,4 @@ But each time a healthy line alerted in `TestNoiseThatGrowsWithUseIsNoFault`, si
 
 ## A rise of an erratic metric
 
-**Tried.** A rise to 100 times the level was tested. `lab/trial`'s healthy story `octets-home` then had 51,399 of 2.5 million windows at 1e-9, where it has none. Its downloads are such rises.
+**Tried.** A rise to 100 times the level was tested. `audit/trial`'s healthy story `octets-home` then had 51,399 of 2.5 million windows at 1e-9, where it has none. Its downloads are such rises.

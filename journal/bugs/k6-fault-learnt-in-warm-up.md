@@ -33,7 +33,7 @@ The crash test, on more seeds and without its excuses for wipes, found four more
 A restart ended the withholding until the reserve had come again, so that state is saved: `TestARestartDoesNotEndAComparisonWithAReserve`.
 A tester then found [ten more](reserve-first-faults.md).
 
-**Healthy lines.** Each story of `lab/trial` was given to 100 lines, whose heirs got a reserve that was 20 windows or two hours old, and no other collector's excuse. One random walk alerted, of over 20,000 lines.
+**Healthy lines.** Each story of `audit/trial` was given to 100 lines, whose heirs got a reserve that was 20 windows or two hours old, and no other collector's excuse. One random walk alerted, of over 20,000 lines.
 Such a series may now drift four times as far, and none does. Spiky delays were withheld in up to 3% of the warm-up's windows.
 
 **Cost.** A new kind of command, 880. About 0.6 KB of store and backup for a line with three metrics, before compression: an estimated 1.2 GB at full size.

@@ -2,7 +2,7 @@
 
 Found by the project's own trials.
 
-**How it showed.** `crc-15-minutes`, `any-kind`, `octets-cache-10s`, `cable` and `queue` were invalid in `lab/trial --seed 123`.
+**How it showed.** `crc-15-minutes`, `any-kind`, `octets-cache-10s`, `cable` and `queue` were invalid in `audit/trial --seed 123`.
 
 **Cause.** Counters that restart were taken for gauges, one wrong rate counted by itself, and a level jumped to the last of three spikes.
 

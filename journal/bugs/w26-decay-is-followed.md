@@ -10,4 +10,4 @@ Found by the review of weakened tests, and the code reviewer.
 
 **Test.** `TestADecayWithNoToleranceIsNotFollowed`.
 
-**Cost.** `lab/trial` has no more false alerts. 341c992 was quicker on the first: it had no default tolerance.
+**Cost.** `audit/trial` has no more false alerts. 341c992 was quicker on the first: it had no default tolerance.

@@ -11,6 +11,6 @@ Found by the review of weakened tests.
 **Test.** `TestAFaultInBurstyCountsOfManyScalesIsClearAtOnce`. `TestHealthyPValuesAreValid` holds the same lines to valid p-values.
 
 **On the way.** Leaving first bursts out of the only tails was invalid. A burst's lesson must remember that it began before the step was known, or it spoils the second set too.
-Using that set whatever the steps made one more of `lab/trial`'s cases late, since it has fewer samples.
+Using that set whatever the steps made one more of `audit/trial`'s cases late, since it has fewer samples.
 
 **Cost.** 10 KiB a metric, also in the saved baselines.

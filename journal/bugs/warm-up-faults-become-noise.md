@@ -11,4 +11,4 @@ Doubling the time in which such falls are set aside was tried too. It only moved
 
 **Test.** `TestFaultsThatComeAndGoInTheWarmUpDeafenNoOtherLine` and `TestLossThatBeginsInTheWarmUpIsFoundAboutAsSoon`.
 
-**Cost.** One byte for each series, which is not saved. With this and [the rule for first bursts](first-burst-alerts.md), `lab/trial --seed 81303` has the same blind verdicts and no more small p-values on healthy lines.
+**Cost.** One byte for each series, which is not saved. With this and [the rule for first bursts](first-burst-alerts.md), `audit/trial --seed 81303` has the same blind verdicts and no more small p-values on healthy lines.

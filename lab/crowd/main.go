@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
@@ -36,7 +37,7 @@ func main() {
 	watch := flag.Duration("watch", time.Minute, "how long to watch the start, and the return")
 	flag.Parse()
 	config.Options = folder.Options{
-		Inventory: placement.SyntheticInventory(*collectors * linesEach), Collectors: placement.SyntheticCollectors(*collectors), Window: 10 * time.Second,
+		Inventory: topology.SyntheticInventory(*collectors * linesEach), Collectors: placement.SyntheticCollectors(*collectors), Window: 10 * time.Second,
 	}
 	if err := run(config, *collectors, *outage, *watch); err != nil {
 		log.Fatal(err)

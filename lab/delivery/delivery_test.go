@@ -14,8 +14,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 func check(b *testing.B, err error) {
@@ -29,8 +29,8 @@ func check(b *testing.B, err error) {
 // through what ships. Only the last includes reading the record, and TLS.
 func BenchmarkStorm(b *testing.B) {
 	const lines = 2_000_000
-	c := apitest.New(b, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 1})
-	reader, alerts := c.Client(identity.Reader), apitest.Scatter(lines, lines)
+	c := apitest.New(b, apitest.Options{Inventory: topology.SyntheticInventory(lines), Replicas: 1})
+	reader, alerts := c.Client(principal.Reader), apitest.Scatter(lines, lines)
 	c.DecideAfter(0, alerts, nil)
 	text, err := reader.Raw(b.Context(), "/v1/windows/latest")
 	check(b, err)
@@ -95,7 +95,7 @@ func BenchmarkPausedReplica(b *testing.B) {
 	for name, read := range map[string]func(context.Context, *client.Client, int64) error{"in-turn": inTurn, "hedged": hedged} {
 		b.Run(name, func(b *testing.B) {
 			c := apitest.New(b, apitest.Options{Replicas: 5})
-			reader := c.Client(identity.Reader)
+			reader := c.Client(principal.Reader)
 			for b.Loop() {
 				b.StopTimer()
 				preferFirst(b, c, reader)

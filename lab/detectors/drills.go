@@ -9,8 +9,8 @@ import (
 
 	"gonum.org/v1/gonum/stat/distuv"
 
+	"github.com/quorvet/quorvet/audit/trial/drill"
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/lab/trial/drill"
 )
 
 type drillsCommand struct {

@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/quorvet/quorvet/audit/trial/story"
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/support/must"
-	"github.com/quorvet/quorvet/lab/trial/story"
 )
 
 type staleCommand struct {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -37,7 +38,7 @@ func main() {
 
 func run(ctx context.Context, p past) error {
 	c, err := cluster.Create(cluster.Config{Cores: 2, Options: folder.Options{
-		Inventory: placement.SyntheticInventory(2_000_000), Collectors: placement.SyntheticCollectors(12_000),
+		Inventory: topology.SyntheticInventory(2_000_000), Collectors: placement.SyntheticCollectors(12_000),
 	}})
 	if err != nil {
 		return err

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/demo"
 	simfleet "github.com/quorvet/quorvet/internal/sim/fleet"
@@ -89,7 +89,7 @@ func (o *observer) see(ctx context.Context, row score.Row) {
 	o.slowest = max(o.slowest, row.LatencyMS)
 	if o.operator == nil && o.err == nil {
 		var access client.Config
-		if access, o.err = cluster.Access(o.dir, identity.Operator); o.err == nil {
+		if access, o.err = cluster.Access(o.dir, principal.Operator); o.err == nil {
 			o.operator, o.err = client.New(access)
 		}
 		if o.err == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -52,10 +53,10 @@ const (
 func drawHour(random *rand.Rand, poll int) *hour {
 	perPort, ports, nodes := 12<<random.IntN(3), 4<<random.IntN(3), 4+random.IntN(5)
 	sizes := []int{perPort, perPort * ports, perPort * ports * nodes, perPort * ports * nodes * 4}
-	builder, h := placement.NewBuilder(nil), &hour{poll: int64(poll)}
+	builder, h := topology.NewBuilder(nil), &hour{poll: int64(poll)}
 	offShare := []float64{0, 0.005, 0.02}[random.IntN(3)]
 	for line := range sizes[3] {
-		must.Get(builder.Add(fmt.Sprint(line), placement.Place{Region: fmt.Sprint(line / sizes[2]), Node: fmt.Sprint(line / sizes[1]), Port: fmt.Sprint(line / sizes[0])}))
+		must.Get(builder.Add(fmt.Sprint(line), topology.Place{Region: fmt.Sprint(line / sizes[2]), Node: fmt.Sprint(line / sizes[1]), Port: fmt.Sprint(line / sizes[0])}))
 		var off [2]int64
 		if from := random.Int64N(2*offWindows) - offWindows; random.Float64() < 2*offShare {
 			off = [2]int64{from, from + offWindows}
@@ -201,7 +202,7 @@ func (r *runner) see(change incident.Change, window int64, h *hour, fresh []line
 
 func (r *runner) score(h *hour, fresh []lineset.Bitmap, t *tally, report func(string)) {
 	for n, o := range h.outages {
-		byPort, due := map[placement.Place]int{}, false
+		byPort, due := map[topology.Place]int{}, false
 		for _, line := range fresh[n].IDs() {
 			byPort[h.epoch.Inventory.Place(line)]++
 			due = due || byPort[h.epoch.Inventory.Place(line)] >= incident.DefaultPolicy().PageLines

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quorvet/quorvet/lab/probing/access"
-	"github.com/quorvet/quorvet/lab/probing/committee"
+	"github.com/quorvet/quorvet/audit/probing/access"
+	"github.com/quorvet/quorvet/audit/probing/committee"
 )
 
 // lag runs the product's probers and tests in simulated time. Each line's address changes every five minutes, and the old one falls silent.

@@ -15,9 +15,10 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -44,8 +45,8 @@ func patch(number int) facts.Patch {
 	return facts.Patch{Address: new(must.Get(facts.ParseAddress(address(number))))}
 }
 
-func inventory(count int) *placement.Inventory {
-	lines, listed := placement.SyntheticInventory(count), facts.NewDraft()
+func inventory(count int) *topology.Inventory {
+	lines, listed := topology.SyntheticInventory(count), facts.NewDraft()
 	for line := range count {
 		must.Do(listed.Put(uint32(line), patch(line)))
 	}
@@ -66,7 +67,7 @@ func (l load) Run() error {
 	linked := must.Get(fleet.StdoutPipe())
 	must.Get(c.Launch("fleet", fleet))
 	fmt.Print(must.Get(bufio.NewReader(linked).ReadString('\n')))
-	editor, listener := must.Get(client.New(must.Get(c.Access(identity.Operator)))), listen(ctx, c)
+	editor, listener := must.Get(client.New(must.Get(c.Access(principal.Operator)))), listen(ctx, c)
 
 	time.Sleep(3 * l.Window) // The first window is still to come.
 	l.latencies(ctx, c)

@@ -12,8 +12,9 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/clock"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -65,7 +66,7 @@ func (p probes) Run() error {
 		rows = append(rows, modems[i].name+","+modems[i].move(i)+",1000")
 	}
 	c := must.Get(cluster.Create(cluster.Config{Binary: p.Binary, Aggregators: 3, Options: folder.Options{
-		Inventory: must.Get(placement.ReadInventory(strings.NewReader(strings.Join(rows, "\n")), nil)), Collectors: placement.SyntheticCollectors(p.Seats), PerLine: p.Seats,
+		Inventory: must.Get(topology.ReadInventory(strings.NewReader(strings.Join(rows, "\n")), nil)), Collectors: placement.SyntheticCollectors(p.Seats), PerLine: p.Seats,
 	}}))
 	defer c.Close()
 	must.Do(c.StartAll())
@@ -81,7 +82,7 @@ func (p probes) Run() error {
 	var changing sync.WaitGroup
 	defer changing.Wait()
 	defer cancel()
-	changing.Go(func() { p.change(ctx, must.Get(client.New(must.Get(c.Access(identity.Operator)))), modems) })
+	changing.Go(func() { p.change(ctx, must.Get(client.New(must.Get(c.Access(principal.Operator)))), modems) })
 	windows, fdp, first := 0, 0.0, c.Schedule.At(time.Now())
 	if p.Outage > 0 {
 		time.Sleep(c.Schedule.Window)

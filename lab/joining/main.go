@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/join"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
@@ -34,7 +35,7 @@ var (
 func main() {
 	flag.Parse()
 	fleet := placement.SyntheticCollectors(*collectors)
-	c := must.Get(cluster.Create(cluster.Config{Cores: 2, Options: folder.Options{Inventory: placement.SyntheticInventory(*lines), Collectors: fleet}}))
+	c := must.Get(cluster.Create(cluster.Config{Cores: 2, Options: folder.Options{Inventory: topology.SyntheticInventory(*lines), Collectors: fleet}}))
 	defer c.Close()
 	ctx, stop := c.Supervise(context.Background())
 	defer stop()

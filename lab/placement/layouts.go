@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // A layout is a list of groups of collectors, which share the lines evenly.
@@ -50,9 +51,9 @@ func (l *lab) eachLine(k int) [][]uint32 {
 
 // committees deals the fleet as init does, times times over.
 func (l *lab) committees(fleet []placement.Collector, k, times int) (groups [][]uint32, err error) {
-	lines := placement.NewBuilder(nil) // With no ports, so that few lines fill every committee.
+	lines := topology.NewBuilder(nil) // With no ports, so that few lines fill every committee.
 	for _, c := range fleet {
-		if _, err := lines.Add(c.Name, placement.Place{}); err != nil {
+		if _, err := lines.Add(c.Name, topology.Place{}); err != nil {
 			return nil, err
 		}
 	}

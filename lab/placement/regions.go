@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 const (
@@ -62,7 +63,7 @@ func (l *lab) describeRule(name string, fleet placement.Fleet) error {
 }
 
 // realDeals takes a tenth of each region at random, and then also the whole of one, against a few real deals.
-func (l *lab) realDeals(inventory *placement.Inventory, collectors []placement.Collector) error {
+func (l *lab) realDeals(inventory *topology.Inventory, collectors []placement.Collector) error {
 	const deals, whole = 10, "region-12"
 	fleet, byRegion := placement.FleetOf(collectors, inventory), map[string][]int{}
 	for id, c := range collectors {
@@ -109,9 +110,9 @@ func anyCaptured(epoch *placement.Epoch, lies []bool) int {
 	return 0
 }
 
-type dealer func(*placement.Inventory, []placement.Collector, fdr.Params, placement.Key) (*placement.Epoch, error)
+type dealer func(*topology.Inventory, []placement.Collector, fdr.Params, placement.Key) (*placement.Epoch, error)
 
-func (l *lab) deal(with dealer, inventory *placement.Inventory, collectors []placement.Collector, k int) (*placement.Epoch, error) {
+func (l *lab) deal(with dealer, inventory *topology.Inventory, collectors []placement.Collector, k int) (*placement.Epoch, error) {
 	rule, err := fdr.DefaultParams(inventory.Count(), k, placement.DefaultAlpha)
 	if err != nil {
 		return nil, err
@@ -121,7 +122,7 @@ func (l *lab) deal(with dealer, inventory *placement.Inventory, collectors []pla
 
 // nodes sets what whole nodes gain beside what one captured or lost committee then costs.
 func (l *lab) nodes() error {
-	inventory := placement.SyntheticInventory(l.lines)
+	inventory := topology.SyntheticInventory(l.lines)
 	fmt.Fprintln(l.out, "lines are dealt\tpollers a node\tat most\tlightest committee\theaviest\tnodes that it has lines of\tnodes that it has whole")
 	for _, way := range []struct {
 		name string
@@ -132,10 +133,10 @@ func (l *lab) nodes() error {
 			return err
 		}
 		byLoad := func(a, b placement.Committee) int { return len(a.Lines) - len(b.Lines) }
-		heaviest, held, whole := slices.MaxFunc(epoch.Committees, byLoad), map[placement.GroupID]int{}, 0
+		heaviest, held, whole := slices.MaxFunc(epoch.Committees, byLoad), map[topology.GroupID]int{}, 0
 		for _, line := range heaviest.Lines {
-			node, _ := inventory.Group(line, placement.Node)
-			if held[node]++; held[node] == inventory.GroupSize(placement.Node, node) {
+			node, _ := inventory.Group(line, topology.Node)
+			if held[node]++; held[node] == inventory.GroupSize(topology.Node, node) {
 				whole++
 			}
 		}

@@ -20,6 +20,7 @@ type costFlags struct {
 	WarmUp   time.Duration `default:"11m" help:"Until then a collector learns and saves more than it does later."`
 	Aged     bool          `help:"Start a fed collector with the baselines of 400 windows or polls, as it has for most of its life. The release cannot read them. A warm-up of 6m then serves."`
 	Measure  time.Duration `default:"5m" help:"Baselines are saved once in 5m."`
+	Lag      time.Duration `help:"A fed cluster's lag. One of 2s lets a collector test before the close, and holds more samples."`
 	Beside   []string      `type:"existingfile" placeholder:"PROGRAM" help:"Also measure this build, such as the release, on the same feed."`
 	Victoria string        `type:"existingfile" placeholder:"PROGRAM" help:"With influx or remote-write, also measure this VictoriaMetrics on the same feed."`
 }
@@ -72,7 +73,7 @@ func (c *cost) Run(r *rig) error {
 	}
 	collectors := slices.DeleteFunc(slices.Clone(subjects), func(s *subject) bool { return s.rig == nil })
 	if c.feed != nil {
-		took := timeReports()
+		took := timeReports(c.Shared.Lag)
 		for _, s := range collectors {
 			s.calm = s.among(took)
 		}
@@ -83,7 +84,7 @@ func (c *cost) Run(r *rig) error {
 	if c.feed != nil {
 		c.feed.storm.Store(true)
 		time.Sleep(2*c.Every + quickPoll)
-		took := timeReports()
+		took := timeReports(c.Shared.Lag)
 		for _, s := range collectors {
 			s.storm = s.among(took)
 		}
@@ -193,7 +194,7 @@ func (c *cost) startFeed(r *rig, subjects []*subject) []*subject {
 		aged = p.age()
 	}
 	for _, b := range subjects {
-		b.rig.found(inventoryOnNodes(c.Lines, func(int) string { return "" }), 1, 1, 0)
+		b.rig.found(inventoryOnNodes(c.Lines, func(int) string { return "" }), 1, 1, c.Shared.Lag)
 		if aged != nil {
 			b.rig.plantBaselines(aged)
 		}

@@ -49,7 +49,7 @@ func (c *costs) Run(o *options) error {
 }
 
 func (c *costs) arguments(o *options, feed string) []string {
-	all := slices.Concat([]string{"cost", "--warm-up", c.Shared.WarmUp.String(), "--measure", c.Shared.Measure.String()}, strings.Fields(feed))
+	all := slices.Concat([]string{"cost", "--warm-up", c.Shared.WarmUp.String(), "--measure", c.Shared.Measure.String(), "--lag", c.Shared.Lag.String()}, strings.Fields(feed))
 	for _, program := range c.Shared.Beside {
 		all = append(all, "--beside", program)
 	}

@@ -11,12 +11,12 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quorvet/quorvet/audit/probing/committee"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/must"
-	"github.com/quorvet/quorvet/lab/probing/committee"
 )
 
 type crash struct {
@@ -87,7 +87,7 @@ func (r *rig) readLines(lines int, from, to int64) []string {
 }
 
 func (r *rig) operator() *client.Client {
-	return must.Get(client.New(must.Get(cluster.Access(filepath.Join(r.work, "fleet"), identity.Operator))))
+	return must.Get(client.New(must.Get(cluster.Access(filepath.Join(r.work, "fleet"), principal.Operator))))
 }
 
 // readWindow waits for a window, and returns its verdicts on the first so many lines.

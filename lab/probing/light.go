@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/quorvet/quorvet/audit/probing/access"
+	"github.com/quorvet/quorvet/audit/probing/optical"
 	"github.com/quorvet/quorvet/internal/support/must"
-	"github.com/quorvet/quorvet/lab/probing/access"
-	"github.com/quorvet/quorvet/lab/probing/optical"
 )
 
 type light struct {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorvet/quorvet/audit/probing/access"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/support/must"
-	"github.com/quorvet/quorvet/lab/probing/access"
 )
 
 type livePorts struct {

@@ -8,8 +8,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/quorvet/quorvet/lab/probing/access"
-	"github.com/quorvet/quorvet/lab/probing/committee"
+	"github.com/quorvet/quorvet/audit/probing/access"
+	"github.com/quorvet/quorvet/audit/probing/committee"
 )
 
 type modems struct {

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorvet/quorvet/audit/probing/access"
 	"github.com/quorvet/quorvet/internal/support/must"
-	"github.com/quorvet/quorvet/lab/probing/access"
 )
 
 // The namespace "lines" answers for all of 10.1.0.0/16, but for what its chain of faults drops.

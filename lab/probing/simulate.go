@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/quorvet/quorvet/lab/probing/access"
-	"github.com/quorvet/quorvet/lab/probing/committee"
+	"github.com/quorvet/quorvet/audit/probing/access"
+	"github.com/quorvet/quorvet/audit/probing/committee"
 )
 
 // A story is what happens on a made-up access network.

@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/quorvet/quorvet/audit/probing/access"
+	"github.com/quorvet/quorvet/audit/probing/committee"
 	"github.com/quorvet/quorvet/internal/collector/probe"
-	"github.com/quorvet/quorvet/lab/probing/access"
-	"github.com/quorvet/quorvet/lab/probing/committee"
 )
 
 type tails struct {

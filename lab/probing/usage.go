@@ -33,12 +33,12 @@ func usageOf(pid int) usage {
 }
 
 // timeReports follows five windows, and returns by port how long after each close the first bytes were sent to it, in order of size.
-func timeReports() map[int][]time.Duration {
+func timeReports(lag time.Duration) map[int][]time.Duration {
 	const windows, portAt, headerWordsAt = 5, 2, 12
 	tap := must.Get(net.ListenIP("ip4:tcp", &net.IPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer tap.Close()
 	must.Do(tap.SetReadBuffer(64 << 20))
-	first := time.Now().Truncate(window).Add(window)
+	first := time.Now().Truncate(window).Add(window + lag)
 	must.Do(tap.SetReadDeadline(first.Add((windows-1)*window + window/2)))
 	took, last := map[int][]time.Duration{}, map[int]time.Time{}
 	for segment := make([]byte, 256); ; {
@@ -47,7 +47,7 @@ func timeReports() map[int][]time.Duration {
 			break
 		}
 		now, port := time.Now(), int(binary.BigEndian.Uint16(segment[portAt:]))
-		closed, hasData := now.Truncate(window), size > 4*int(segment[headerWordsAt]>>4)
+		closed, hasData := now.Add(-lag).Truncate(window).Add(lag), size > 4*int(segment[headerWordsAt]>>4)
 		if hasData && !closed.Before(first) && closed.After(last[port]) {
 			took[port], last[port] = append(took[port], now.Sub(closed)), closed
 		}

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quorvet/quorvet/lab/probing/access"
-	"github.com/quorvet/quorvet/lab/probing/committee"
+	"github.com/quorvet/quorvet/audit/probing/access"
+	"github.com/quorvet/quorvet/audit/probing/committee"
 )
 
 type young struct {

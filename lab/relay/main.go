@@ -14,8 +14,9 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/child"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -63,7 +64,7 @@ func newRig(ctx context.Context, o options, nodes []node, collectors, perLine, r
 		}
 	}
 	r := &rig{Cluster: must.Get(cluster.Create(cluster.Config{Binary: o.Binary, Aggregators: 1, Options: folder.Options{
-		Inventory: must.Get(placement.ReadInventory(strings.NewReader(inventory.String()), nil)), Collectors: placement.SyntheticCollectors(collectors),
+		Inventory: must.Get(topology.ReadInventory(strings.NewReader(inventory.String()), nil)), Collectors: placement.SyntheticCollectors(collectors),
 		PerLine: perLine, Window: 10 * time.Second,
 	}}))}
 	must.Do(r.StartAll())
@@ -76,7 +77,7 @@ func newRig(ctx context.Context, o options, nodes []node, collectors, perLine, r
 	for _, n := range nodes[:relayed] {
 		listed.Nodes = append(listed.Nodes, n.name)
 	}
-	must.Get(must.Get(client.New(must.Get(r.Access(identity.Operator)))).SetRelays(ctx, []client.Relay{listed}))
+	must.Get(must.Get(client.New(must.Get(r.Access(principal.Operator)))).SetRelays(ctx, []client.Relay{listed}))
 	token := must.Get(r.Command("relays", "token", listed.Name, r.Dir).Output())
 	must.Do(r.Command("relay", filepath.Join(r.Dir, "relay"), "--join", string(token), "--join-only").Run())
 	r.feed = addresses[1]

@@ -1,8 +1,13 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
+)
 
 func TestOnlyTheQuietRuleNeitherWaitsForTheDeadNorLosesTheSlow(t *testing.T) {
+	lengthy.Test(t)
 	results, err := compare(options{Lines: 50_000, Collectors: 420, PerLine: 21, Windows: 40, Seed: 3, Stragglers: []float64{0.01, 0.3}, Dead: []float64{0, 0.3}})
 	if err != nil {
 		t.Fatal(err)

@@ -13,6 +13,8 @@ import (
 type commands struct {
 	Sample sampleCommand `cmd:"" help:"Print this machine's use of its cores, disks and link around each close."`
 	Table  tableCommand  `cmd:"" help:"Print each phase's times, and what the aggregators did meanwhile."`
+	Pager  pagerCommand  `cmd:"" help:"Be Alertmanager's receiver, and print each alert with the time at which it came."`
+	Onsets onsetsCommand `cmd:"" help:"Print the times from the onsets of planted faults to their pages."`
 }
 
 func main() {

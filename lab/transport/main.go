@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 )
@@ -58,7 +59,7 @@ func compare(ctx context.Context, windows int, only string) error {
 func (t trial) run(ctx context.Context, windows int) error {
 	committees := 571 * t.owners / 5
 	c, err := cluster.Create(cluster.Config{Aggregators: 1, Cores: 2, Options: folder.Options{
-		Inventory: placement.SyntheticInventory(3500 * committees), Collectors: placement.SyntheticCollectors(21 * committees), PerLine: 21,
+		Inventory: topology.SyntheticInventory(3500 * committees), Collectors: placement.SyntheticCollectors(21 * committees), PerLine: 21,
 	}})
 	if err != nil {
 		return err

@@ -10,8 +10,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 const maxWarmUp = 365 * 24 * time.Hour
@@ -50,7 +50,7 @@ func (o *Planner) attempt(ctx context.Context, head *state.Head, request client.
 	}
 	wanted, plan, err := propose(head, request, constraints)
 	for _, name := range plan.Enrolled { // A cancel or a restore may have taken it out of the epoch.
-		if err == nil && head.IsRevoked(identity.Identity{Role: identity.Collector, Name: name}) {
+		if err == nil && head.IsRevoked(principal.Identity{Role: principal.Collector, Name: name}) {
 			err = fmt.Errorf("the name %q has been revoked, and cannot be enrolled again", name)
 		}
 	}

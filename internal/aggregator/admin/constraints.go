@@ -5,9 +5,9 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // constraints says what a step must respect, by the active faults and by who is running.
@@ -68,7 +68,7 @@ func excluded(head *state.Head) map[uint32]bool {
 	ids := map[uint32]bool{}
 	for id, collector := range latest(head).Collectors {
 		_, quarantined := head.Quarantined[uint32(id)]
-		if quarantined || head.IsRevoked(identity.Identity{Role: identity.Collector, Name: collector.Name}) {
+		if quarantined || head.IsRevoked(principal.Identity{Role: principal.Collector, Name: collector.Name}) {
 			ids[uint32(id)] = true
 		}
 	}

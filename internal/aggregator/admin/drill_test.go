@@ -21,9 +21,10 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -43,9 +44,6 @@ func TestMain(m *testing.M) {
 // A drill is a cluster of real aggregator processes, and of real collectors
 // that learn their baselines as they go. It is changed only through the CLI.
 type drill struct {
-	// spelled is the one line whose own noise has excused its blindness.
-	spelled string
-
 	*testing.T
 	*cluster.Cluster
 	operator  *client.Client
@@ -64,6 +62,7 @@ type drill struct {
 	slow    slowMetric
 	sent    sentReports
 	lost    *lostBaselines
+	spelled spelledLines
 }
 
 func newDrill(t *testing.T, lines, collectors, perLine int) *drill {
@@ -74,7 +73,7 @@ func newDrill(t *testing.T, lines, collectors, perLine int) *drill {
 
 func newDrillOn(t *testing.T, config cluster.Config, lines, collectors, perLine int) *drill {
 	config.Cores, config.Options = 2, folder.Options{
-		Inventory: placement.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
+		Inventory: topology.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
 		PerLine: perLine, Window: window, Key: &placement.Key{1}, Scatter: true,
 	}
 	config.Earlier = config.Binary != binary
@@ -83,7 +82,7 @@ func newDrillOn(t *testing.T, config cluster.Config, lines, collectors, perLine 
 	t.Cleanup(d.explain)
 	must.Do(d.StartAll())
 	must.Get(d.Ready(t.Context()))
-	d.operator = must.Get(client.New(must.Get(d.Access(identity.Operator))))
+	d.operator = must.Get(client.New(must.Get(d.Access(principal.Operator))))
 	for id := range collectors {
 		d.collect(fmt.Sprint("collector-", id))
 	}
@@ -108,6 +107,9 @@ func (d *drill) explain() {
 // collect runs a collector from its folder until it is stopped or the test ends.
 func (d *drill) collect(name string) {
 	home, source := must.Get(folder.LoadCollector(folder.CollectorDir(d.Dir, name))), telemetry.Source{Seed: 1, Window: window, OneMetric: true}
+	if _, err := os.Stat(d.dataOf(name)); err != nil {
+		d.sent.newDisk(name)
+	}
 	var c *collector.Collector
 	c = must.Get(collector.New(collector.Config{
 		Uplink: uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses(), Dial: d.sent.dialer(name)}, Window: window, Test: telemetry.Config(),

@@ -9,6 +9,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/paged"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
@@ -25,8 +26,8 @@ func readLines(head *state.Head, request client.ChangeRequest) (lineEdit, factsP
 	if request.Lines == nil {
 		return lineEdit{}, amended, nil
 	}
-	var stamps paged.List[placement.Stamp]
-	after, err := placement.ReadStamped(bytes.NewReader(request.Lines), before, &stamps)
+	var stamps paged.List[topology.Stamp]
+	after, err := topology.ReadStamped(bytes.NewReader(request.Lines), before, &stamps)
 	if err != nil {
 		return lineEdit{}, amended, fmt.Errorf("lines: %w", err)
 	}

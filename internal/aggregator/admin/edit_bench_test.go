@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -34,7 +35,7 @@ type meter struct {
 
 func newMeter(b testing.TB) *meter {
 	rule := must.Get(fdr.DefaultParams(*benchLines, 21, placement.DefaultAlpha))
-	epoch := must.Get(placement.NewEpoch(placement.SyntheticInventory(*benchLines), placement.SyntheticCollectors(*benchLines*3/500), rule, placement.Key{}))
+	epoch := must.Get(placement.NewEpoch(topology.SyntheticInventory(*benchLines), placement.SyntheticCollectors(*benchLines*3/500), rule, placement.Key{}))
 	m := &meter{desk: &desk{replica: statetest.New(b, wire.Schedule{Window: 10 * time.Second}, epoch, 1000)}, random: rand.New(rand.NewPCG(1, 2))}
 	m.Planner = New(m.replica.Store, m, slog.New(slog.DiscardHandler))
 	return m
@@ -58,7 +59,7 @@ func (m *meter) edit(added, retired int) {
 	for range added {
 		place := m.store.Head().Current.Inventory.Place(m.random.Uint32N(uint32(*benchLines)))
 		if m.loose {
-			place = placement.Place{}
+			place = topology.Place{}
 		}
 		address := fmt.Sprintf("10.%d.%d.%d", m.random.IntN(256), m.random.IntN(256), m.random.IntN(256))
 		edit.Put = append(edit.Put, client.LinePut{Line: fmt.Sprintf("sub-%012d", m.random.IntN(1e12)), Region: &place.Region, Node: &place.Node, Port: &place.Port, Address: &address})

@@ -20,6 +20,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api"
 	"github.com/quorvet/quorvet/internal/model/anchor"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
@@ -115,25 +116,25 @@ func (f fixture) check(t *testing.T, data string, commands [][]byte) (agreed []s
 
 	key := identity.NewTokenKey()
 	handler := api.New(api.Config{Store: store, Tokens: key, Cluster: archived{now: store.Head().Schedule.End(store.Head().Last)}})
-	get := func(path string, role identity.Role) string {
+	get := func(path string, role principal.Role) string {
 		request, answer := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
-		request.Header.Set("Authorization", "Bearer "+key.Issue(identity.Identity{Role: role, Name: string(role)}))
+		request.Header.Set("Authorization", "Bearer "+key.Issue(principal.Identity{Role: role, Name: string(role)}))
 		handler.ServeHTTP(answer, request)
 		return answer.Body.String()
 	}
 	for path, want := range f.Bodies {
-		if got := get(path, identity.Operator); got != want {
+		if got := get(path, principal.Operator); got != want {
 			t.Fatalf("%s: %s is\n%s\nand was\n%s", data, path, got, want)
 		}
 	}
 	for _, want := range f.Incidents {
 		var got client.Incident
-		must.Do(json.Unmarshal([]byte(get("/v1/incidents/"+string(must.Get(json.Marshal(want.ID))), identity.Operator)), &got))
+		must.Do(json.Unmarshal([]byte(get("/v1/incidents/"+string(must.Get(json.Marshal(want.ID))), principal.Operator)), &got))
 		if got.ID != want.ID || got.Kind != want.Kind || got.Title != want.Title {
 			t.Errorf("%s: the incident %+v was %+v", data, got, want)
 		}
 	}
-	if got := get("/v1/windows/latest", identity.Reader); !strings.Contains(got, "revoked") {
+	if got := get("/v1/windows/latest", principal.Reader); !strings.Contains(got, "revoked") {
 		t.Errorf("%s: a revoked token got %s", data, got)
 	}
 
@@ -150,12 +151,12 @@ func (f fixture) check(t *testing.T, data string, commands [][]byte) (agreed []s
 	}
 	for _, path := range []string{"/v1/chain?contents=true", "/v1/chain?contents=true&late=true"} {
 		var walked client.ChainSpan
-		if must.Do(json.Unmarshal([]byte(get(path, identity.Operator)), &walked)); len(walked.Problems) > 0 {
+		if must.Do(json.Unmarshal([]byte(get(path, principal.Operator)), &walked)); len(walked.Problems) > 0 {
 			t.Errorf("%s: verify finds %+v", data, walked.Problems)
 		}
 	}
 	for _, path := range []string{"/v1/chain", "/v1/chain?late=true", "/v1/incidents", "/v1/events?limit=1000"} {
-		agreed = append(agreed, get(path, identity.Operator))
+		agreed = append(agreed, get(path, principal.Operator))
 	}
 	return agreed
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/paged"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
@@ -45,7 +45,7 @@ func newPatch(request client.InventoryEdit, rows iter.Seq2[putRow, error]) *patc
 
 // putNumbers has the number, from 1, of each line's put: by id if an inventory has issued one, and otherwise by name.
 type putNumbers struct {
-	lines  *placement.Inventory
+	lines  *topology.Inventory
 	byID   paged.List[uint32]
 	byName map[string]uint32
 	// listed takes the place of byID once the numbers are forgotten.
@@ -77,7 +77,7 @@ func (n *putNumbers) of(name string) uint32 {
 
 func (n *putNumbers) add(name string, number uint32) error {
 	if first := n.of(name); first != 0 {
-		return fmt.Errorf("it is %w, first in put %d", placement.ErrDuplicate, first)
+		return fmt.Errorf("it is %w, first in put %d", topology.ErrDuplicate, first)
 	}
 	if id, issued := n.lines.Lookup(name); issued {
 		n.byID.Set(id, number)
@@ -137,7 +137,7 @@ func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows P
 }
 
 // displaced names the lines that the patch, made at a revision or later, has left without their addresses.
-func (p *patch) displaced(known *facts.Table, lines *placement.Inventory, revision uint64) client.Names {
+func (p *patch) displaced(known *facts.Table, lines *topology.Inventory, revision uint64) client.Names {
 	isPut := func(line uint32) bool { return p.numbers.has(lines.Name(line)) }
 	return names(slices.DeleteFunc(known.DisplacedFrom(revision), func(line uint32) bool {
 		owner, _ := known.TakenBy(line)
@@ -161,9 +161,9 @@ func (p *patch) renamable(head *state.Head) map[string]uint32 {
 func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryResult, err error) {
 	before := head.Newest().Inventory
 	// Most patches change only facts, and need no other inventory.
-	editor, edited := sync.OnceValue(func() *placement.Builder { return placement.NewEditor(before) }), len(p.retire) > 0
+	editor, edited := sync.OnceValue(func() *topology.Builder { return topology.NewEditor(before) }), len(p.retire) > 0
 	var puts, retirements facts.Sorter
-	var stamps paged.List[placement.Stamp]
+	var stamps paged.List[topology.Stamp]
 	var rows uint32
 	renamable, live := p.renamable(head), head.Facts.Scanning()
 	p.numbers = putNumbers{lines: before, byName: map[string]uint32{}}
@@ -176,7 +176,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		if err := p.numbers.add(row.Line, rows); err != nil {
 			return lines, result, putError(rows, put.sent, err)
 		}
-		var was placement.Place
+		var was topology.Place
 		id, issued := before.Lookup(row.Line)
 		known, former, stated := issued && before.Active(id), id, row.Address
 		switch {
@@ -285,33 +285,33 @@ func putError(number uint32, line string, err error) error {
 	return fmt.Errorf("put %d (line %.200q): %w", number, line, err)
 }
 
-func readPut(put client.LinePut) (placement.Row, error) {
+func readPut(put client.LinePut) (topology.Row, error) {
 	var limit *string
 	if put.PingLimit != nil {
 		if limit = new(""); *put.PingLimit != 0 {
 			*limit = strconv.FormatFloat(*put.PingLimit, 'g', -1, 64)
 		}
 	}
-	cells := make([]placement.Cell, 0, 8)
+	cells := make([]topology.Cell, 0, 8)
 	for name, value := range put.Labels {
-		cells = append(cells, placement.Cell{Column: name, Text: value})
+		cells = append(cells, topology.Cell{Column: name, Text: value})
 	}
 	if put.ExportStamp != "" {
-		cells = append(cells, placement.Cell{Column: placement.StampColumn, Text: put.ExportStamp})
+		cells = append(cells, topology.Cell{Column: topology.StampColumn, Text: put.ExportStamp})
 	}
 	if put.AddressSince != "" {
-		cells = append(cells, placement.Cell{Column: "address_since", Text: put.AddressSince})
+		cells = append(cells, topology.Cell{Column: "address_since", Text: put.AddressSince})
 	}
 	for i, cell := range [...]*string{put.Region, put.Node, put.Port, put.Address, limit} {
 		if cell != nil {
-			cells = append(cells, placement.Cell{Column: placement.LineColumns[1+i].Name, Text: *cell})
+			cells = append(cells, topology.Cell{Column: topology.LineColumns[1+i].Name, Text: *cell})
 		}
 	}
-	slices.SortFunc(cells, func(a, b placement.Cell) int { return strings.Compare(a.Column, b.Column) })
-	return placement.RowOf(put.Line, cells)
+	slices.SortFunc(cells, func(a, b topology.Cell) int { return strings.Compare(a.Column, b.Column) })
+	return topology.RowOf(put.Line, cells)
 }
 
-func aspectsOf(row placement.Row) state.Aspects {
+func aspectsOf(row topology.Row) state.Aspects {
 	set := when(row.Address != nil || row.Since != 0, state.AddressAspect) | when(row.PingLimit != nil, state.PingLimitAspect) | when(row.Labels != nil, state.LabelsAspect)
 	return set | when(set == 0 || cmp.Or(row.Region, row.Node, row.Port) != nil, state.PlaceAspect)
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
@@ -120,7 +120,7 @@ func (o *Planner) awaitRelease(ctx context.Context, held func(*state.Head) bool)
 }
 
 // staysOn reports whether an inventory has all the lines whose facts the edit puts.
-func (e lineEdit) staysOn(lines *placement.Inventory) bool {
+func (e lineEdit) staysOn(lines *topology.Inventory) bool {
 	for edit := range e.facts.All {
 		if !edit.Retire && !lines.Active(edit.Line) {
 			return false

@@ -8,29 +8,30 @@ import (
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 const errStagesLines = state.Refusal("a change of lines from before the upgrade is still staged: wait for it, or cancel it and apply it again")
 
 // A lineEdit is what a request does to the lines and their facts. The zero value does nothing.
 type lineEdit struct {
-	before, after *placement.Inventory
-	placement.Difference
+	before, after *topology.Inventory
+	topology.Difference
 	facts facts.Batch
 	// why is the reason of its epoch, and of any move that it calls for.
 	why placement.Change
 }
 
-func newLineEdit(before, after *placement.Inventory, edits facts.Batch) lineEdit {
-	return lineEdit{before, after, placement.CompareLines(before, after), edits, placement.Change{What: "lines", WarmUp: DefaultWarmUp}}
+func newLineEdit(before, after *topology.Inventory, edits facts.Batch) lineEdit {
+	return lineEdit{before, after, topology.Compare(before, after), edits, placement.Change{What: "lines", WarmUp: DefaultWarmUp}}
 }
 
 // on returns the same edit, by name, of an inventory that other edits have changed since. New lines get other ids there.
-func (e lineEdit) on(lines *placement.Inventory) (lineEdit, error) {
+func (e lineEdit) on(lines *topology.Inventory) (lineEdit, error) {
 	if e.before == nil || e.before == lines {
 		return e, nil
 	}
-	editor := placement.NewEditor(lines)
+	editor := topology.NewEditor(lines)
 	for _, line := range slices.Concat(e.LinesRewired, e.LinesAdded) {
 		if _, err := editor.Add(e.after.Name(line), e.after.Place(line)); err != nil {
 			return e, err
@@ -82,7 +83,7 @@ func (e lineEdit) check(head *state.Head) error {
 		return nil
 	}
 	plan, err := e.plan(head)
-	if err = cmp.Or(placement.CheckSpelling(e.before, e.after), err); err != nil {
+	if err = cmp.Or(topology.CheckSpelling(e.before, e.after), err); err != nil {
 		return err
 	}
 	firsts := e.firstsInRegion()

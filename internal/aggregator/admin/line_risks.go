@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/paged"
 )
 
@@ -46,26 +46,26 @@ func riskTo(lines []string, what string) []string {
 }
 
 // undoRisks lists the ways in which an edit made from an export departs from what its author saw. The stamps are by the lines' ids after it.
-func (e lineEdit) undoRisks(head *state.Head, stamps *paged.List[placement.Stamp]) []string {
+func (e lineEdit) undoRisks(head *state.Head, stamps *paged.List[topology.Stamp]) []string {
 	var undone, mangled []string
-	changedSince := func(line uint32) placement.Stamp {
+	changedSince := func(line uint32) topology.Stamp {
 		if stamps.At(line) == 0 {
 			return 0
 		}
-		return stamps.At(line) ^ placement.StampOf(e.before.Name(line), e.before.Place(line), head.Facts.Of(line))
+		return stamps.At(line) ^ topology.StampOf(e.before.Name(line), e.before.Place(line), head.Facts.Of(line))
 	}
 	for edit := range e.facts.All {
 		if edit.Retire || !e.before.Active(edit.Line) {
 			continue
 		}
 		changed, address, rest := changedSince(edit.Line), facts.Patch{Address: edit.Address}, facts.Patch{PingLimit: edit.PingLimit, Labels: edit.Labels}
-		undoesAddress := changed&placement.StampedAddress != 0 && head.Facts.Differs(edit.Line, address)
-		if undoesRest := changed&placement.StampedRest != 0 && head.Facts.Differs(edit.Line, rest); undoesAddress || undoesRest {
+		undoesAddress := changed&topology.StampedAddress != 0 && head.Facts.Differs(edit.Line, address)
+		if undoesRest := changed&topology.StampedRest != 0 && head.Facts.Differs(edit.Line, rest); undoesAddress || undoesRest {
 			undone = append(undone, e.before.Name(edit.Line))
 		}
 	}
 	for _, line := range e.LinesRewired {
-		if changedSince(line)&placement.StampedRest != 0 {
+		if changedSince(line)&topology.StampedRest != 0 {
 			undone = append(undone, e.before.Name(line))
 		}
 	}
@@ -76,7 +76,7 @@ func (e lineEdit) undoRisks(head *state.Head, stamps *paged.List[placement.Stamp
 		}
 		if _, retired := e.before.Lookup(name); retired {
 			undone = append(undone, name)
-		} else if (stamp^placement.StampOf(name, placement.Place{}, facts.Line{}))&placement.StampedName != 0 {
+		} else if (stamp^topology.StampOf(name, topology.Place{}, facts.Line{}))&topology.StampedName != 0 {
 			mangled = append(mangled, name)
 		}
 	}

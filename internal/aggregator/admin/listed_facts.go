@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // factsPlan is what a whole list of lines does to their facts.
@@ -21,7 +21,7 @@ type factsPlan struct {
 }
 
 // planFacts takes the facts that were listed with an inventory, and compares them with the cluster's.
-func planFacts(head *state.Head, next *placement.Inventory) (p factsPlan, _ error) {
+func planFacts(head *state.Head, next *topology.Inventory) (p factsPlan, _ error) {
 	known, listed, before := head.Facts.Scanning(), next.TakeListed().Scanning(), latest(head).Inventory
 	var edits facts.Sorter
 	for line := range uint32(max(next.Len(), before.Len())) {

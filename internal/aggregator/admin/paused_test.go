@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -22,7 +22,7 @@ import (
 // The change names no position, and its sender keeps the connection open. So only its date tells that it is late.
 func TestAChangeThatWaitedInAPausedAggregatorUndoesNothing(t *testing.T) {
 	d := newDrill(t, 100, 3, 3)
-	access, roots := must.Get(d.Access(identity.Operator)), x509.NewCertPool()
+	access, roots := must.Get(d.Access(principal.Operator)), x509.NewCertPool()
 	roots.AppendCertsFromPEM(access.CA)
 	sleeper := (must.Get(d.Ready(t.Context())) + 1) % len(access.Addresses)
 	conn := must.Get(tls.Dial("tcp", access.Addresses[sleeper], &tls.Config{RootCAs: roots}))

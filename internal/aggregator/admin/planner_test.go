@@ -13,10 +13,10 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -103,7 +103,7 @@ func TestARevokedNameIsNotEnrolledAgainAfterACancel(t *testing.T) {
 	d := newDesk(t, 14, 7)
 	request := client.ChangeRequest{Enrol: []client.Enrolment{{Name: "stolen"}}}
 	must.Do(d.change(request))
-	d.replica.Must(t, &state.Revoke{Role: identity.Collector, Name: "stolen"})
+	d.replica.Must(t, &state.Revoke{Role: principal.Collector, Name: "stolen"})
 	must.Do(d.change(client.ChangeRequest{Cancel: true}))
 	if err := d.change(request); !strings.Contains(fmt.Sprint(err), "revoked") {
 		t.Errorf("got %v", err)
@@ -136,7 +136,7 @@ func TestARotationLeavesQuarantinedAndRevokedCollectorsInTheirSeats(t *testing.T
 		before := d.store.Head().Current.Epoch
 		for _, committee := range before.Committees {
 			d.replica.Must(t, &state.Quarantine{Collectors: committee.Members[:1]},
-				&state.Revoke{Role: identity.Collector, Name: before.Collectors[committee.Members[1]].Name})
+				&state.Revoke{Role: principal.Collector, Name: before.Collectors[committee.Members[1]].Name})
 		}
 		must.Do(d.change(client.ChangeRequest{Rotate: true, Batch: 10, Force: true, WarmUpMS: 1}))
 		defer d.lead()()

@@ -7,6 +7,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // massRetirement is the share of lines whose retirement suggests a file that was cut short.
@@ -48,7 +49,7 @@ func preview(head *state.Head, next *placement.Epoch, constraints placement.Cons
 }
 
 // previewLines adds what becomes of the lines' facts. With list, it also names every line that changes.
-func previewLines(plan *client.ChangePlan, d placement.Difference, amended factsPlan, lines *placement.Inventory, list bool) {
+func previewLines(plan *client.ChangePlan, d topology.Difference, amended factsPlan, lines *topology.Inventory, list bool) {
 	rewired := slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.LinesRewired, amended.changed))))
 	plan.LinesRewired, plan.Risks = names(rewired, lines.Name), append(plan.Risks, amended.risks...)
 	plan.LinesDisplaced = names(slices.DeleteFunc(amended.after.Displaced(), func(line uint32) bool { return !lines.Active(line) }), lines.Name)
@@ -72,7 +73,7 @@ func alertsAtRisk(d placement.Difference, forced bool, faults *state.ActiveFault
 
 // risks lists what an operator must accept, beyond what was accepted for the epoch before.
 func risks(before, end *placement.Epoch) (risks []string) {
-	risks = retirementRisk(len(placement.CompareLines(before.Inventory, end.Inventory).LinesRetired), before.Inventory)
+	risks = retirementRisk(len(topology.Compare(before.Inventory, end.Inventory).LinesRetired), before.Inventory)
 	was, will := before.Fleet(), end.Fleet()
 	if lost := was.Collectors() - will.Collectors(); lost > before.Rule.PerLine && float64(lost) > massRetirement*float64(was.Collectors()) {
 		risks = append(risks, fmt.Sprintf("it leaves %d of %d collectors", will.Collectors(), was.Collectors()))
@@ -93,11 +94,11 @@ func risks(before, end *placement.Epoch) (risks []string) {
 }
 
 // many reports whether harm to so many lines is likelier a spoilt file than meant.
-func many(lines int, of *placement.Inventory) bool {
+func many(lines int, of *topology.Inventory) bool {
 	return lines > 1 && float64(lines) > massRetirement*float64(of.Count())
 }
 
-func retirementRisk(retired int, before *placement.Inventory) []string {
+func retirementRisk(retired int, before *topology.Inventory) []string {
 	if many(retired, before) {
 		return []string{fmt.Sprintf("it retires %d of %d lines", retired, before.Count())}
 	}

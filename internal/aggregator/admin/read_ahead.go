@@ -7,13 +7,13 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // A putRow is a row that has been read, with its line's name as it was sent.
 type putRow struct {
-	placement.Row
+	topology.Row
 	sent string
 }
 

@@ -8,17 +8,12 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
-	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/sim/telemetry"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -34,10 +29,14 @@ type sentReports struct {
 	all []sentReport
 	// unwritten has, by collector, the positions of the reports that it has made since its last write.
 	unwritten map[string][]int
+	// disks counts each collector's starts with no baselines.
+	disks map[string]int
 }
 
 type sentReport struct {
 	wire.Report
+	collector     string
+	disk          int
 	duty          *wire.Duty
 	delay         time.Duration
 	made, written time.Time
@@ -51,7 +50,7 @@ func (s *sentReports) add(collector string, a *wire.Assignment, r wire.Report) {
 		s.unwritten = map[string][]int{}
 	}
 	s.unwritten[collector] = append(s.unwritten[collector], len(s.all))
-	s.all = append(s.all, sentReport{r, a.For(r.Window), now.Sub(a.Schedule().Close(r.Window)), now, now})
+	s.all = append(s.all, sentReport{r, collector, s.disks[collector], a.For(r.Window), now.Sub(a.Schedule().Close(r.Window)), now, now})
 }
 
 // dialer notes a collector's next write to any aggregator after each report, which cannot have left before that.
@@ -84,13 +83,32 @@ func (c watchedConn) Write(p []byte) (int, error) {
 	return c.TCPConn.Write(p)
 }
 
-// of returns the reports on a window that name a revision since its move.
-func (s *sentReports) of(w *client.Window, move uint64) []sentReport {
+// newDisk notes that a collector is about to start with no baselines.
+func (s *sentReports) newDisk(collector string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(s.all), func(r sentReport) bool {
-		return r.Window != w.Number || r.Epoch < move || r.Epoch > w.Epoch || r.duty.Epoch != r.Epoch
-	})
+	if s.disks == nil {
+		s.disks = map[string]int{}
+	}
+	s.disks[collector]++
+}
+
+// of returns each collector's first report on a window that names a revision since its move.
+func (s *sentReports) of(w *client.Window, move uint64) (reports []sentReport) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seen := map[string]bool{}
+	for _, r := range s.all {
+		suits := r.Epoch >= move && r.Epoch <= w.Epoch && r.duty.Epoch == r.Epoch
+		if r.Window == w.Number && suits && !seen[r.collector] {
+			reports, seen[r.collector] = append(reports, r), true
+		}
+	}
+	return reports
+}
+
+func (d *drill) reportsOn(w *client.Window) []sentReport {
+	return d.sent.of(w, cmp.Or(must.Get(d.operator.StagedChange(d.Context(), w.Epoch)).Move, w.Epoch))
 }
 
 // sound checks that every window from the given one up to now was published with no blind
@@ -126,7 +144,7 @@ func (d *drill) sound(from int64, alerting ...string) {
 func (d *drill) excuse(w *client.Window, missing []string) error {
 	time.Sleep(time.Until(w.End.Add(wire.Cutoff)))
 	late, undecided := must.Get(d.operator.Late(d.Context(), w.Number, time.Minute)), must.Get(d.operator.Undecided(d.Context(), w.Number))
-	blind, reports := d.blind(w), d.sent.of(w, cmp.Or(must.Get(d.operator.StagedChange(d.Context(), w.Epoch)).Move, w.Epoch))
+	blind, reports := d.blind(w), d.reportsOn(w)
 	if !late.Complete || len(blind) != w.BlindLines {
 		return fmt.Errorf("%d blind lines are listed, and the late list is %+v", len(blind), late)
 	}
@@ -162,75 +180,6 @@ func (d *drill) excuse(w *client.Window, missing []string) error {
 		}
 	}
 	return nil
-}
-
-// wronglyBlind returns the blind lines that nothing explains. The feed goes by the clock, so a drill now and then
-// meets a spell of a healthy line's noise. That makes it blind beside members that are warming up, and can just after a move.
-func (d *drill) wronglyBlind(w *client.Window) []string {
-	return slices.DeleteFunc(d.warmedUp(w, d.unexplained(w)), func(line string) bool {
-		_, faulty := d.faults.Load(line)
-		_, broken := d.broken.Load(line)
-		_, silent := d.silent.Load(line)
-		switch {
-		case faulty || broken || silent || d.slow.on.Load():
-			return false
-		case d.sent.contest(line, w.Number):
-			return true
-		case cmp.Or(d.spelled, line) != line || !hasSpell(must.Get(strconv.Atoi(strings.TrimPrefix(line, "line-"))), w.Number):
-			return false
-		}
-		d.spelled = line
-		return true
-	})
-}
-
-// contest reports whether a minority had no verdict on a line, and were a majority with those that found it odd.
-func (s *sentReports) contest(line string, number int64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var members, without, odd int
-	for _, r := range s.all {
-		if r.Window != number || !slices.Contains(r.duty.Lines, line) {
-			continue
-		}
-		position := uint32(slices.Index(r.duty.Lines, line))
-		members++
-		if slices.Contains(r.NoData, position) {
-			without++
-		} else if slices.Contains(r.Lines, position) {
-			odd++
-		}
-	}
-	return without > 0 && 2*without < members && 2*(without+odd) > members
-}
-
-// hasSpell reports whether a test that is fed only healthy samples finds a line odd, in a window or the one before.
-func hasSpell(line int, number int64) (odd bool) {
-	const learnt, oddAt = 100, 0.003
-	source, reference := telemetry.Source{Seed: 1, Window: window, OneMetric: true}, detect.New(telemetry.Config(), window)
-	ids := make([]uint32, max(400, line+1))
-	for id := range ids {
-		ids[id] = uint32(reference.AddLine(fmt.Sprint("line-", id)))
-	}
-	for at := number - learnt; at <= number; at++ {
-		source.Feed(reference, ids, at, func(uint32) telemetry.Fault { return telemetry.Fault{} })
-		if p := reference.Close(at)[line]; at >= number-1 && p <= oddAt {
-			odd = true
-		}
-	}
-	return odd
-}
-
-func TestOnlyARareLineHasASpell(t *testing.T) {
-	const number = 8997806854
-	if !hasSpell(248, number) || !hasSpell(39, 8997806394) {
-		t.Error("the spells that once blinded two drills' lines are not found")
-	}
-	for line := range 10 {
-		if hasSpell(line, number) {
-			t.Errorf("line-%d has a spell", line)
-		}
-	}
 }
 
 // warmedUp leaves out the lines that were added, and may still be warming up in a window.

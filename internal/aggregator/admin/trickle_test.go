@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -125,7 +126,7 @@ func TestAChangeOfLinesAndCollectorsKeepsAnEditThatOvertookIt(t *testing.T) {
 	request := enrolling(7)
 	request.Lines = []byte("line,address,region,node,port\nours,192.0.2.2,,,\n")
 	for id := 1; id < 280; id++ {
-		request.Lines = fmt.Appendf(request.Lines, "line-%d,,region-0,node-0,port-%d\n", id, id/placement.LinesPerPort)
+		request.Lines = fmt.Appendf(request.Lines, "line-%d,,region-0,node-0,port-%d\n", id, id/topology.LinesPerPort)
 	}
 	must.Do(d.change(request))
 	head := d.replica.Restarted(t).Head()

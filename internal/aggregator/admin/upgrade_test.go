@@ -23,8 +23,9 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -91,10 +92,10 @@ func TestRecordAFixtureOfARestoreAndAnOutage(t *testing.T) {
 	}
 	const window = 3500 * time.Millisecond
 	d := &drill{T: t, Cluster: must.Get(cluster.Create(cluster.Config{Binary: cmp.Or(*oldBuild, binary), Earlier: *oldBuild != "", Aggregators: 1, Cores: 2, Options: folder.Options{
-		Inventory: placement.SyntheticInventory(100), Collectors: placement.SyntheticCollectors(15), PerLine: 5, Window: window,
+		Inventory: topology.SyntheticInventory(100), Collectors: placement.SyntheticCollectors(15), PerLine: 5, Window: window,
 	}}))}
 	t.Cleanup(d.Close)
-	d.operator = must.Get(client.New(must.Get(d.Access(identity.Operator))))
+	d.operator = must.Get(client.New(must.Get(d.Access(principal.Operator))))
 	run := func() {
 		must.Do(d.StartAll())
 		time.Sleep(45 * time.Second)

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
@@ -24,7 +25,7 @@ func TestEveryAggregatorIsReplacedUnderLoad(t *testing.T) {
 	since := d.collapse("line-1")
 	past := must.Get(d.raw(since))
 	fresh := must.Get(cluster.FreeAddresses(4))
-	access := must.Get(d.Access(identity.Operator))
+	access := must.Get(d.Access(principal.Operator))
 	access.Addresses = append(access.Addresses, fresh...)
 	d.operator = must.Get(client.New(access))
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/api"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -22,7 +23,7 @@ func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
 	lengthy.Test(t)
 	c := start(t, apitest.Options{})
 	c.Decide(nil, nil)
-	reader := newCaller(t, c, 0, identity.Reader)
+	reader := newCaller(t, c, 0, principal.Reader)
 	bearer := func(token string) caller { return reader.with("Authorization", "Bearer "+token) }
 	certified := func(dir string) caller {
 		node := reader.with("Authorization", "")
@@ -30,14 +31,14 @@ func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
 		node.tls.Certificates = []tls.Certificate{must.Get(tls.LoadX509KeyPair(filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile)))}
 		return node
 	}
-	former := identity.Identity{Role: identity.Operator, Name: "former"}
+	former := principal.Identity{Role: principal.Operator, Name: "former"}
 	c.Commit(&state.Revoke{Role: former.Role, Name: former.Name})
 	strangers := []caller{
 		bearer(""),
-		bearer(strings.Replace(c.Token(identity.Reader), "reader", "operator", 1)),
+		bearer(strings.Replace(c.Token(principal.Reader), "reader", "operator", 1)),
 		bearer(identity.NewTokenKey().Issue(former)),
 		bearer(c.Tokens.Issue(former)),
-		bearer(c.Token(identity.Collector)),
+		bearer(c.Token(principal.Collector)),
 		certified(folder.CollectorDir(c.Dir, "collector-0")),
 		certified(folder.AggregatorDir(c.Dir, 1)),
 	}
@@ -59,18 +60,18 @@ func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
 func TestARevokedOperatorCannotUseAReplicaThatIsBehind(t *testing.T) {
 	c := start(t, apitest.Options{})
 	c.Replicas[0].Set(apitest.Behind)
-	c.Commit(&state.Revoke{Role: identity.Operator, Name: "ana"})
-	newCaller(t, c, 0, identity.Operator).expect(401, http.MethodPost, "/v1/quarantine?stale=true", `{"collectors":["collector-1"]}`)
+	c.Commit(&state.Revoke{Role: principal.Operator, Name: "ana"})
+	newCaller(t, c, 0, principal.Operator).expect(401, http.MethodPost, "/v1/quarantine?stale=true", `{"collectors":["collector-1"]}`)
 	same(t, "quarantined", len(c.Head().Quarantined), 0)
 }
 
 func TestAReplicaThatIsCutOffServesARevokedTokenOnlyForAWhile(t *testing.T) {
 	c := start(t, apitest.Options{})
 	c.Decide(nil, nil)
-	replica, ana := c.Replicas[0], newCaller(t, c, 0, identity.Operator)
+	replica, ana := c.Replicas[0], newCaller(t, c, 0, principal.Operator)
 	window := fmt.Sprint("/v1/windows/", c.Head().Latest)
 	replica.Set(apitest.CutOff)
-	c.Commit(&state.Revoke{Role: identity.Operator, Name: "ana"})
+	c.Commit(&state.Revoke{Role: principal.Operator, Name: "ana"})
 	ana.get(200, window)
 
 	replica.LongAlone.Store(true)
@@ -82,20 +83,20 @@ func TestAReplicaThatIsCutOffServesARevokedTokenOnlyForAWhile(t *testing.T) {
 
 	replica.Set(apitest.Behind)
 	ana.get(401, window)
-	newCaller(t, c, 0, identity.Reader).get(401, window)
-	colleague(t, c, identity.Reader).get(200, window)
+	newCaller(t, c, 0, principal.Reader).get(401, window)
+	colleague(t, c, principal.Reader).get(200, window)
 }
 
 func TestAReplicaThatIsCutOffTellsNobodyWhoSitsWhere(t *testing.T) {
 	c := start(t, apitest.Options{})
 	c.Decide(apitest.Lines(0, 1), nil)
-	replica, ana := c.Replicas[0], newCaller(t, c, 0, identity.Operator)
+	replica, ana := c.Replicas[0], newCaller(t, c, 0, principal.Operator)
 	const evidence, committees = "/v1/evidence?line=line-0&stale=true", "/v1/committees?stale=true"
 	names := func(path string) bool { return strings.Contains(ana.get(200, path), "collector-") }
 	same(t, "names, with a majority", names(evidence) && names(committees), true)
 
 	replica.Set(apitest.CutOff)
-	c.Commit(&state.Revoke{Role: identity.Operator, Name: "ana"})
+	c.Commit(&state.Revoke{Role: principal.Operator, Name: "ana"})
 	same(t, "names, when cut off", names(evidence), false)
 	for _, path := range []string{committees, "/v1/suspects?stale=true", "/v1/backup?stale=true"} {
 		if body := ana.get(503, path); !strings.Contains(body, "`alone`") {
@@ -111,7 +112,7 @@ func TestBadRequestsAreRefusedWithAReason(t *testing.T) {
 	c := start(t, apitest.Options{})
 	c.Decide(apitest.Lines(0, 48), nil)
 	c.Track()
-	operator := newCaller(t, c, 0, identity.Operator)
+	operator := newCaller(t, c, 0, principal.Operator)
 	for _, bad := range []struct {
 		code                     int
 		method, path, body, says string
@@ -152,6 +153,6 @@ func TestBadRequestsAreRefusedWithAReason(t *testing.T) {
 }
 
 // colleague calls replica 0 under a name that outlasts ana's revocation.
-func colleague(t *testing.T, c *apitest.Cluster, role identity.Role) caller {
-	return newCaller(t, c, 0, role).with("Authorization", "Bearer "+c.Tokens.Issue(identity.Identity{Role: role, Name: "bo"}))
+func colleague(t *testing.T, c *apitest.Cluster, role principal.Role) caller {
+	return newCaller(t, c, 0, role).with("Authorization", "Bearer "+c.Tokens.Issue(principal.Identity{Role: role, Name: "bo"}))
 }

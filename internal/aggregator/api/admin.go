@@ -12,9 +12,9 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/admin"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/relays"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 const (
@@ -126,7 +126,7 @@ func seated(head *state.Head, id uint32) client.Member {
 	collector := head.Current.Collectors[id]
 	member := client.Member{Name: collector.Name, Host: collector.Host, Region: collector.Region, State: "seated"}
 	switch _, quarantined := head.Quarantined[id]; {
-	case head.IsRevoked(identity.Identity{Role: identity.Collector, Name: collector.Name}):
+	case head.IsRevoked(principal.Identity{Role: principal.Collector, Name: collector.Name}):
 		member.State = "revoked"
 	case quarantined:
 		member.State = "quarantined"
@@ -141,17 +141,17 @@ func seated(head *state.Head, id uint32) client.Member {
 func (s *server) revoke(c *call) (any, error) {
 	var request client.Revocation
 	c.decode(&request, "role", "name")
-	role := choice(c, "role", request.Role, identity.Collector, identity.Reader, identity.Responder, identity.Editor, identity.Operator)
+	role := choice(c, "role", request.Role, principal.Collector, principal.Reader, principal.Responder, principal.Editor, principal.Operator)
 	switch {
 	case role == "" || request.Name == "" || max(len(request.Name), len(request.Reason)) > 255:
 		c.reject("give a role and a name; the name and the reason must each fit in 255 bytes")
-	case role != identity.Collector && c.who.Name == request.Name:
+	case role != principal.Collector && c.who.Name == request.Name:
 		c.reject("a token cannot revoke itself: use another operator's")
 	}
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
-	if role == identity.Collector {
+	if role == principal.Collector {
 		if err := s.mayRevoke(request); err != nil {
 			return nil, err
 		}

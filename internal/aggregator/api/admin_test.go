@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -38,7 +39,7 @@ func changePoster(t *testing.T, planner api.Admin) func(io.Reader) *httptest.Res
 	handler := api.New(api.Config{Store: store, Cluster: c.Replicas[0], Admin: planner, Tokens: key})
 	return func(body io.Reader) *httptest.ResponseRecorder {
 		request, answer := httptest.NewRequest(http.MethodPost, "/v1/changes", body), httptest.NewRecorder()
-		request.Header.Set("Authorization", "Bearer "+key.Issue(identity.Identity{Role: identity.Operator, Name: "ana"}))
+		request.Header.Set("Authorization", "Bearer "+key.Issue(principal.Identity{Role: principal.Operator, Name: "ana"}))
 		handler.ServeHTTP(answer, request)
 		return answer
 	}

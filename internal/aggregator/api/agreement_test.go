@@ -9,9 +9,9 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -21,7 +21,7 @@ func TestAGraphHasTheSpellsOfItsLinesHistory(t *testing.T) {
 	for range 30 {
 		c.Decide([]uint32{7}, nil)
 	}
-	reader := c.Client(identity.Reader)
+	reader := c.Client(principal.Reader)
 	graph := must.Get(reader.Graph(t.Context(), "line-7", ""))
 	same(t, "the spells", graph.Spells, all(t, reader.Spells(t.Context(), "line-7", client.Period{From: graph.From})))
 	for _, from := range []time.Time{graph.From, time.Unix(0, 0), time.Unix(-1e9, 0)} {
@@ -49,11 +49,11 @@ func TestNoReplicaShowsFewerLateAlertsThanAnotherHas(t *testing.T) {
 		c.Commit(add(1, false))
 		c.Replicas[0].Set(apitest.CutOff)
 		c.Commit(add(2, false))
-		reader, path := newCaller(t, c, 0, identity.Reader), fmt.Sprintf("/v1/windows/%d/%s", window, part)
+		reader, path := newCaller(t, c, 0, principal.Reader), fmt.Sprintf("/v1/windows/%d/%s", window, part)
 		reader.get(http.StatusServiceUnavailable, path)
 		reader.get(http.StatusOK, path+"?stale=true")
 		c.Replicas[0].Set(apitest.Behind)
-		same(t, part, reader.get(http.StatusOK, path), newCaller(t, c, 1, identity.Reader).get(http.StatusOK, path))
+		same(t, part, reader.get(http.StatusOK, path), newCaller(t, c, 1, principal.Reader).get(http.StatusOK, path))
 
 		c.Replicas[0].Set(apitest.Healthy)
 		c.Commit(state.NewConclude(add(3, true), nil))
@@ -64,14 +64,14 @@ func TestNoReplicaShowsFewerLateAlertsThanAnotherHas(t *testing.T) {
 
 func threeFaultyLines(t *testing.T) *apitest.Cluster {
 	const file = "line,region,node,port\nL0,north,OLT-1,1/2\nL1,north,OLT-1,1/2\nL2,north,OLT-1,1/2\nL3,,,\nL4,north,OLT-2,1/2\n"
-	c := apitest.New(t, apitest.Options{Replicas: 1, Inventory: must.Get(placement.ReadInventory(strings.NewReader(file), nil))})
+	c := apitest.New(t, apitest.Options{Replicas: 1, Inventory: must.Get(topology.ReadInventory(strings.NewReader(file), nil))})
 	c.Decide([]uint32{0, 1, 2}, []uint32{4})
 	c.Track()
 	return c
 }
 
 func TestEveryFilterTakesWhatOtherViewsShowOrTake(t *testing.T) {
-	reader := threeFaultyLines(t).Client(identity.Reader)
+	reader := threeFaultyLines(t).Client(principal.Reader)
 	for _, query := range []client.LineQuery{{Region: "-"}, {Node: "-"}, {Port: "-"}} {
 		same(t, fmt.Sprint(query), all(t, reader.Inventory(t.Context(), query)), []client.Line{{Line: "L3"}})
 	}
@@ -83,7 +83,7 @@ func TestEveryFilterTakesWhatOtherViewsShowOrTake(t *testing.T) {
 }
 
 func TestAFilterThatIsNotEncodedIsRefusedAndNotDropped(t *testing.T) {
-	reader := newCaller(t, threeFaultyLines(t), 0, identity.Reader)
+	reader := newCaller(t, threeFaultyLines(t), 0, principal.Reader)
 	for _, path := range []string{"inventory?search=50%", "inventory?label=cable=a;b", "report?node=a;b", "events?after=%1"} {
 		reader.get(http.StatusBadRequest, "/v1/"+path)
 	}
@@ -91,7 +91,7 @@ func TestAFilterThatIsNotEncodedIsRefusedAndNotDropped(t *testing.T) {
 
 func TestAnIncidentHasALineOnceThoughItWasRetiredAndPutBack(t *testing.T) {
 	c := threeFaultyLines(t)
-	editor := c.Client(identity.Editor)
+	editor := c.Client(principal.Editor)
 	retire, put := client.InventoryEdit{Retire: []string{"L2"}, AcceptRisks: true}, client.InventoryEdit{Put: []client.LinePut{{Line: "L2"}}}
 	for step, edit := range []client.InventoryEdit{retire, put, retire, put} {
 		must.Get(editor.EditInventory(t.Context(), edit))
@@ -115,7 +115,7 @@ func TestEvidenceDoesNotClaimThatABlindLineHadReports(t *testing.T) {
 	for range 5 {
 		c.Decide(nil, nil)
 	}
-	if _, err := c.Client(identity.Reader).Evidence(t.Context(), "L4", apitest.First); err == nil || !strings.Contains(err.Error(), "may have sent none") {
+	if _, err := c.Client(principal.Reader).Evidence(t.Context(), "L4", apitest.First); err == nil || !strings.Contains(err.Error(), "may have sent none") {
 		t.Error(err)
 	}
 }

@@ -10,20 +10,24 @@ import (
 )
 
 func (s *server) off(c *call) (any, error) {
-	return s.windowDocument(c, "off", (*state.Head).Absent, func(number int64) (document, error) {
-		annex, err := s.Store.Annex(number)
-		return lineList(number, false, annex.Off, s.Store.Head().Current.Inventory), err
+	return s.windowDocument(c, "off", (*state.Head).Absent, func(number int64) list {
+		return list{s.counted(number, offLines), func() (document, error) {
+			annex, err := s.Store.Annex(number)
+			return lineList(number, false, annex.Off, s.Store.Head().Current.Inventory), err
+		}}
 	})
 }
 
 func (s *server) places(c *call) (any, error) {
-	return s.windowDocument(c, "places", (*state.Head).Absent, func(number int64) (document, error) {
-		annex, err := s.Store.Annex(number)
-		inventory := s.Store.Head().Current.Inventory
-		if err == nil && !pooled.Known(inventory, annex.Places) {
-			return document{}, fmt.Errorf("window %d names a place that the inventory has never had", number)
-		}
-		return placeList(number, annex.Places, inventory), err
+	return s.windowDocument(c, "places", (*state.Head).Absent, func(number int64) list {
+		return list{read: func() (document, error) {
+			annex, err := s.Store.Annex(number)
+			inventory := s.Store.Head().Current.Inventory
+			if err == nil && !pooled.Known(inventory, annex.Places) {
+				return document{}, fmt.Errorf("window %d names a place that the inventory has never had", number)
+			}
+			return placeList(number, annex.Places, inventory), err
+		}}
 	})
 }
 

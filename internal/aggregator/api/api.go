@@ -30,6 +30,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/console"
 	"github.com/quorvet/quorvet/internal/aggregator/signon"
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -74,11 +75,11 @@ type Cluster interface {
 
 // Verifier says whom a token was issued to.
 type Verifier interface {
-	Verify(token string) (identity.Identity, error)
+	Verify(token string) (principal.Identity, error)
 }
 
 // Holder says whose a token is: a session's by the state, and any other by its signature. It does not check the expiry.
-func Holder(token string, head *state.Head, signed Verifier) (identity.Identity, error) {
+func Holder(token string, head *state.Head, signed Verifier) (principal.Identity, error) {
 	if identity.IsSession(token) {
 		return head.SessionHolder(token)
 	}
@@ -124,6 +125,9 @@ type server struct {
 	history chan struct{}
 	// reporting does the same for reports, which take too long to share that turn.
 	reporting chan struct{}
+	// bulk is the turn for long lists, which guards everyLine.
+	bulk      chan struct{}
+	everyLine everyLine
 	graphs    *graphQueue
 	probes    singleflight.Group
 	// signInFailures paces their lines in the log.
@@ -143,7 +147,7 @@ func New(config Config) http.Handler {
 	if config.Yield == nil {
 		config.Yield = context.Context.Err
 	}
-	s := &server{spools: make(chan struct{}, mostSpools), Config: config, history: make(chan struct{}, 1), reporting: make(chan struct{}, 1)}
+	s := &server{spools: make(chan struct{}, mostSpools), Config: config, history: make(chan struct{}, 1), reporting: make(chan struct{}, 1), bulk: make(chan struct{}, 1)}
 	s.graphs, s.signInFailures.Interval = newGraphQueue(), time.Minute
 	if s.Memory.Weighted == nil {
 		s.Memory = budget.New(budget.Size)

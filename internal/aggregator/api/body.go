@@ -62,11 +62,18 @@ type document struct {
 	items int
 	// appendItem is called concurrently.
 	appendItem func(dst []byte, i int) []byte
+	// allOf, if set, stands for those two.
+	allOf *epochLines
+	// giveWay, if set, is called before each part, and may wait.
+	giveWay func()
 }
 
 func (d document) parts() int { return max(1, (d.items+itemsPerPart-1)/itemsPerPart) }
 
 func (d document) appendPart(dst []byte, part int) []byte {
+	if d.giveWay != nil {
+		d.giveWay()
+	}
 	if part == 0 {
 		dst = append(dst, d.head...)
 	}
@@ -90,6 +97,8 @@ type body struct {
 	parts     [][]byte
 	// size is the sum of the parts, and plainSize the same before compression.
 	size, plainSize int
+	// sharing keeps in memory the body whose parts this one has, if any.
+	sharing *body
 }
 
 var (
@@ -112,15 +121,18 @@ func (d document) render(want encoding) *body {
 	case want == plain || d.items < minCompressed:
 		return d.renderParts(plain, bytes.Clone)
 	case want == zstandard: // Zstandard frames may be concatenated.
-		return d.renderParts(zstandard, func(text []byte) []byte {
-			packed := scratch.Get().(*[]byte)
-			defer scratch.Put(packed)
-			*packed = compressor().EncodeAll(text, (*packed)[:0])
-			return bytes.Clone(*packed)
-		})
+		return d.renderParts(zstandard, frameOf)
 	default:
 		return d.renderGzip()
 	}
+}
+
+// frameOf compresses a text as one Zstandard frame.
+func frameOf(text []byte) []byte {
+	packed := scratch.Get().(*[]byte)
+	defer scratch.Put(packed)
+	*packed = compressor().EncodeAll(text, (*packed)[:0])
+	return bytes.Clone(*packed)
 }
 
 func (d document) renderParts(as encoding, encode func(text []byte) []byte) *body {

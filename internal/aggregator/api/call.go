@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 const (
@@ -25,7 +25,7 @@ type call struct {
 	writer  http.ResponseWriter
 	query   url.Values
 	token   string
-	who     identity.Identity
+	who     principal.Identity
 	invalid error
 	// public says that the route needs no token.
 	public bool

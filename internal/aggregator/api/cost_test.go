@@ -15,14 +15,14 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/api"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestEveryRouteRefusesDeepJSONBeforeItDecodesAny(t *testing.T) {
-	operator, random := newCaller(t, withIncidents(t), 0, identity.Operator), rand.New(rand.NewPCG(1, 2))
+	operator, random := newCaller(t, withIncidents(t), 0, principal.Operator), rand.New(rand.NewPCG(1, 2))
 	var bodies []string
 	for _, member := range []string{"code", "put", "lines"} {
 		body := "1"
@@ -79,20 +79,20 @@ func TestSlowReadersOfReportsHoldLittleMemory(t *testing.T) {
 	lengthy.Test(t)
 	const lines, readers = 200_000, 20
 	var handler http.Handler
-	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 1, Wrap: func(h http.Handler) http.Handler {
+	c := apitest.New(t, apitest.Options{Inventory: topology.SyntheticInventory(lines), Replicas: 1, Wrap: func(h http.Handler) http.Handler {
 		handler = h
 		return h
 	}})
 	c.DecideAfter(0, apitest.Scatter(100, lines), nil)
 	const path = "/v1/report?by=line&format=csv"
-	want := crc32.ChecksumIEEE([]byte(newCaller(t, c, 0, identity.Reader).get(http.StatusOK, path)))
+	want := crc32.ChecksumIEEE([]byte(newCaller(t, c, 0, principal.Reader).get(http.StatusOK, path)))
 	before, resume := liveMiB(), make(chan struct{})
 	var waiting, reading sync.WaitGroup
 	waiting.Add(readers)
 	for range readers {
 		reading.Go(func() {
 			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil)
-			request.Header.Set("Authorization", "Bearer "+c.Token(identity.Reader))
+			request.Header.Set("Authorization", "Bearer "+c.Token(principal.Reader))
 			reader := stalledReader{httptest.NewRecorder(), sync.OnceFunc(waiting.Done), resume, crc32.NewIEEE()}
 			handler.ServeHTTP(reader, request)
 			same(t, "the file's checksum", reader.sum.Sum32(), want)
@@ -114,7 +114,7 @@ func TestLargeChangesShareTheirRoomAndHoldUpNoSmallOne(t *testing.T) {
 	}})
 	edit := func(body io.Reader) int {
 		request, answer := httptest.NewRequestWithContext(t.Context(), http.MethodPatch, "/v1/inventory", body), httptest.NewRecorder()
-		request.Header.Set("Authorization", "Bearer "+c.Token(identity.Editor))
+		request.Header.Set("Authorization", "Bearer "+c.Token(principal.Editor))
 		handler.ServeHTTP(answer, request)
 		return answer.Code
 	}

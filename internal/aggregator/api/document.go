@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/pooled"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -26,7 +26,7 @@ func alertDocument(record *state.PackedRecord, head *state.Head) document {
 }
 
 // lateDocument is the answer to GET /v1/windows/{number}/late.
-func lateDocument(list *wire.LateList, schedule wire.Schedule, lines *placement.Inventory) document {
+func lateDocument(list *wire.LateList, schedule wire.Schedule, lines *topology.Inventory) document {
 	heading := fmt.Appendf(windowHeading(list.Window, schedule), `"status":"%s","complete":%t,"alert_count":%d,"previous":"%s","digest":"%s",`,
 		list.Status, list.Complete, len(list.Alerts), list.Previous, list.Digest)
 	return alertList(heading, len(list.Alerts), lines, func(i int) wire.Alert { return list.Alerts[i] })
@@ -43,7 +43,7 @@ func windowHeading(window int64, schedule wire.Schedule) []byte {
 	return fmt.Appendf(nil, `{"window":%d,"start":"%s","end":"%s",`, window, schedule.Start(window).Format(timeLayout), schedule.End(window).Format(timeLayout))
 }
 
-func alertList(heading []byte, count int, lines *placement.Inventory, at func(i int) wire.Alert) document {
+func alertList(heading []byte, count int, lines *topology.Inventory, at func(i int) wire.Alert) document {
 	return document{head: append(heading, `"alerts":[`...), items: count, appendItem: func(dst []byte, i int) []byte {
 		alert := at(i)
 		dst = appendString(append(dst, `{"line":`...), lines.Name(alert.Line))
@@ -60,7 +60,7 @@ var alertEndings = func() (endings [256]string) {
 }()
 
 // lineList is the answer to GET /v1/windows/{number}/blind, and to /undecided.
-func lineList(window int64, all bool, ids []uint32, lines *placement.Inventory) document {
+func lineList(window int64, all bool, ids []uint32, lines *topology.Inventory) document {
 	head := fmt.Appendf(nil, `{"window":%d,"all":%t,"lines":[`, window, all)
 	return document{head: head, items: len(ids), appendItem: func(dst []byte, i int) []byte {
 		return appendString(dst, lines.Name(ids[i]))
@@ -68,7 +68,7 @@ func lineList(window int64, all bool, ids []uint32, lines *placement.Inventory) 
 }
 
 // placeList is the answer to GET /v1/windows/{number}/places.
-func placeList(window int64, alerts []wire.PlaceAlert, inventory *placement.Inventory) document {
+func placeList(window int64, alerts []wire.PlaceAlert, inventory *topology.Inventory) document {
 	head, name := fmt.Appendf(nil, `{"window":%d,"places":[`, window), pooled.Namer(inventory)
 	return document{head: head, items: len(alerts), appendItem: func(dst []byte, i int) []byte {
 		claim := alerts[i].Place

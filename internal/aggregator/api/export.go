@@ -11,7 +11,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // An export is all as of one moment, so it keeps that moment's facts in memory. They share nearly all of it with the live ones, until
@@ -39,7 +39,7 @@ func (e export) send(w http.ResponseWriter) {
 
 func (e export) write(w http.ResponseWriter, out *spool) (stopped error) {
 	s, checked := e.lines, time.Time{}
-	err := placement.WriteInventory(out, s.lines, s.facts, func(yield func(uint32) bool) {
+	err := topology.WriteInventory(out, s.lines, s.facts, func(yield func(uint32) bool) {
 		const between = 1 << 10
 		for line := s.from; line < s.to && stopped == nil && (!s.has(line) || yield(line)); line++ {
 			if line%between != between-1 {

@@ -8,9 +8,9 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/collector/profile"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -32,7 +32,7 @@ func TestPagesOfTheFleetHaveEachCollectorOnceWhileRanksChange(t *testing.T) {
 
 func TestAMetricConfigIsServedAsItWasSet(t *testing.T) {
 	t.Parallel()
-	operator := start(t, apitest.Options{CheckMetricConfig: profile.Check}).Client(identity.Operator)
+	operator := start(t, apitest.Options{CheckMetricConfig: profile.Check}).Client(principal.Operator)
 	set := must.Get(operator.SetMetricConfig(t.Context(), "", "version: 1\n"))
 	same(t, "its author", set.By, "ana")
 	same(t, "configs", must.Get(operator.MetricConfigs(t.Context())), []client.MetricConfig{set})

@@ -10,9 +10,9 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 const (
@@ -34,7 +34,7 @@ func newGraphQueue() *graphQueue {
 	return &graphQueue{rate: rate.NewLimiter(graphsPerSecond, graphsPerSecond)}
 }
 
-func (q *graphQueue) admits(ctx context.Context, who identity.Identity) bool {
+func (q *graphQueue) admits(ctx context.Context, who principal.Identity) bool {
 	ctx, cancel := context.WithTimeout(ctx, graphPatience)
 	defer cancel()
 	turn, _ := q.turns.LoadOrStore(who, make(chan struct{}, 1))

@@ -7,7 +7,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -39,7 +39,7 @@ func (s *server) placeGraph(c *call, wanted incident.Place, query wire.GraphQuer
 }
 
 // findPlace returns the one port that a filter matches, or the one node if it names no port. inside has its places, by their index.
-func findPlace(inventory *placement.Inventory, wanted incident.Place) (found placement.Place, inside []bool, _ error) {
+func findPlace(inventory *topology.Inventory, wanted incident.Place) (found topology.Place, inside []bool, _ error) {
 	inside, index := make([]bool, inventory.PlaceCount()), -1
 	for place, lines := range inventory.Places() {
 		index++
@@ -49,7 +49,7 @@ func findPlace(inventory *placement.Inventory, wanted incident.Place) (found pla
 		if wanted.Port == "" {
 			place.Port = ""
 		}
-		if found != (placement.Place{}) && found != place {
+		if found != (topology.Place{}) && found != place {
 			return found, nil, refuse(http.StatusBadRequest, "several places match %.200q: name the region and the node too", wanted.String())
 		}
 		found, inside[index] = place, true

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 func TestAFloodOfGraphsIsSoonRefusedAndDelaysNoOtherReader(t *testing.T) {
@@ -18,13 +18,13 @@ func TestAFloodOfGraphsIsSoonRefusedAndDelaysNoOtherReader(t *testing.T) {
 		var served atomic.Int32
 		for range 200 {
 			flood.Go(func() {
-				if queue.admits(t.Context(), identity.Identity{Role: identity.Reader, Name: "script"}) {
+				if queue.admits(t.Context(), principal.Identity{Role: principal.Reader, Name: "script"}) {
 					served.Add(1)
 				}
 			})
 		}
 		synctest.Wait()
-		if !queue.admits(t.Context(), identity.Identity{Role: identity.Reader, Name: "console"}) || time.Since(began) > time.Second {
+		if !queue.admits(t.Context(), principal.Identity{Role: principal.Reader, Name: "console"}) || time.Since(began) > time.Second {
 			t.Errorf("another reader was refused, or waited too long: %v", time.Since(began))
 		}
 		if flood.Wait(); time.Since(began) > graphPatience || served.Load() < 20 || served.Load() > 25 {

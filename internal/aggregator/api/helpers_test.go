@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -47,9 +47,9 @@ type caller struct {
 	tls     *tls.Config
 }
 
-func newCaller(t *testing.T, c *apitest.Cluster, replica int, role identity.Role) caller {
+func newCaller(t *testing.T, c *apitest.Cluster, replica int, role principal.Role) caller {
 	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(must.Get(folder.LoadClient(c.Dir, identity.Reader)).CA)
+	roots.AppendCertsFromPEM(must.Get(folder.LoadClient(c.Dir, principal.Reader)).CA)
 	return caller{t, c.Replicas[replica].Address, http.Header{"Authorization": {"Bearer " + c.Token(role)}}, &tls.Config{RootCAs: roots}}
 }
 

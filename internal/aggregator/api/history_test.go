@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -68,7 +69,7 @@ func newOnDisk(b *testing.B) *onDisk {
 	server := httptest.NewTLSServer(api.New(api.Config{Store: d.store, Cluster: d, Tokens: key}))
 	b.Cleanup(server.Close)
 	d.reader = must.Get(client.New(client.Config{
-		Addresses: []string{server.Listener.Addr().String()}, Token: key.Issue(identity.Identity{Role: identity.Reader, Name: "ana"}),
+		Addresses: []string{server.Listener.Addr().String()}, Token: key.Issue(principal.Identity{Role: principal.Reader, Name: "ana"}),
 		CA: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}),
 	}))
 	return d

@@ -10,9 +10,9 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -27,7 +27,7 @@ func withIncidents(t *testing.T) *apitest.Cluster {
 
 func TestIncidentsAreFilteredAndSearched(t *testing.T) {
 	c := withIncidents(t)
-	reader := c.Client(identity.Reader)
+	reader := c.Client(principal.Reader)
 	for want, queries := range map[string][]client.IncidentQuery{
 		"[2 1]": {{}, {States: []string{"live"}}, {Kind: "fault"}},
 		"[1]":   {{Severity: "critical"}, {Line: "line-47"}, {Search: "48 LINES"}, {Period: client.Period{To: c.Now().Add(-5 * time.Second)}}},
@@ -42,7 +42,7 @@ func TestIncidentsAreFilteredAndSearched(t *testing.T) {
 			same(t, fmt.Sprintf("%+v", query), fmt.Sprint(ids), want)
 		}
 	}
-	curl := newCaller(t, c, 0, identity.Reader)
+	curl := newCaller(t, c, 0, principal.Reader)
 	if one := curl.get(200, "/v1/incidents?limit=1"); !strings.HasSuffix(one, `"next":"2"}`+"\n") {
 		t.Errorf("the first page is %s", one)
 	}
@@ -52,10 +52,10 @@ func TestIncidentsAreFilteredAndSearched(t *testing.T) {
 }
 
 func TestALargeIncidentsLinesArePaged(t *testing.T) {
-	c := start(t, apitest.Options{Inventory: placement.SyntheticInventory(2880)})
+	c := start(t, apitest.Options{Inventory: topology.SyntheticInventory(2880)})
 	c.Decide(apitest.Lines(0, 2880), nil)
 	c.Track()
-	lines := all(t, c.Client(identity.Reader).IncidentLines(t.Context(), 1))
+	lines := all(t, c.Client(principal.Reader).IncidentLines(t.Context(), 1))
 	same(t, "count", len(lines), 2880)
 	for i, line := range lines {
 		same(t, "line", line, client.IncidentLine{Line: fmt.Sprint("line-", i), Affected: true, Place: client.Place{
@@ -67,14 +67,14 @@ func TestALargeIncidentsLinesArePaged(t *testing.T) {
 		c.Decide(apitest.Lines(1500, 2700), nil)
 		c.Track()
 	}
-	affected := all(t, c.Client(identity.Reader).AffectedLines(t.Context(), 1))
+	affected := all(t, c.Client(principal.Reader).AffectedLines(t.Context(), 1))
 	same(t, "affected", affected, lines[1500:2700])
 }
 
 func TestOperatorsActsAreRecordedWithWhoAndWhen(t *testing.T) {
 	c := withIncidents(t)
 	c.Replicas[1].Set(apitest.Behind)
-	operator, ctx := c.Client(identity.Operator).Pin(c.Replicas[1].Address), t.Context()
+	operator, ctx := c.Client(principal.Operator).Pin(c.Replicas[1].Address), t.Context()
 	window := must.Get(operator.Raw(ctx, "/v1/windows/latest"))
 	stamp := client.Stamp{By: "ana", At: c.Now()}
 
@@ -104,7 +104,7 @@ func TestOperatorsActsAreRecordedWithWhoAndWhen(t *testing.T) {
 
 func TestTheEventStreamResumesAndEndsOnRevocation(t *testing.T) {
 	c := withIncidents(t)
-	response := newCaller(t, c, 0, identity.Reader).with("Accept", "text/event-stream").with("Last-Event-ID", "1").open(http.MethodGet, "/v1/events", "")
+	response := newCaller(t, c, 0, principal.Reader).with("Accept", "text/event-stream").with("Last-Event-ID", "1").open(http.MethodGet, "/v1/events", "")
 	defer response.Body.Close()
 	rows := bufio.NewScanner(response.Body)
 	nextID := func() string {
@@ -115,12 +115,12 @@ func TestTheEventStreamResumesAndEndsOnRevocation(t *testing.T) {
 		}
 		return "the end"
 	}
-	operator := c.Client(identity.Operator)
+	operator := c.Client(principal.Operator)
 	same(t, "first", nextID(), "2")
 	must.Get(operator.Acknowledge(t.Context(), 1))
 	same(t, "live", nextID(), "3")
-	c.Commit(&state.Revoke{Role: identity.Reader, Name: "ana"})
-	colleague(t, c, identity.Operator).expect(200, http.MethodPost, "/v1/incidents/2/acknowledge", "")
+	c.Commit(&state.Revoke{Role: principal.Reader, Name: "ana"})
+	colleague(t, c, principal.Operator).expect(200, http.MethodPost, "/v1/incidents/2/acknowledge", "")
 	same(t, "after revocation", nextID(), "the end")
 }
 
@@ -129,7 +129,7 @@ func TestExpiredEventsAreNotSkippedInSilence(t *testing.T) {
 	expire := state.NewTrack(first+1, c.Decide(nil, nil), nil)
 	expire.Expire = c.Now()
 	c.Commit(expire)
-	reader := c.Client(identity.Reader)
+	reader := c.Client(principal.Reader)
 	_, err := reader.EventsAfter(t.Context(), 1, 0)
 	fails(t, "resuming", err, client.ErrGone)
 	same(t, "from the oldest kept", len(all(t, reader.Events(t.Context(), 0))), 0)
@@ -140,7 +140,7 @@ func TestAnAcknowledgementOfAMergedIncidentIsRefused(t *testing.T) {
 	c.Decide([]uint32{0, 500}, nil)
 	c.Decide(append(apitest.Lines(0, 48), apitest.Lines(480, 528)...), nil)
 	c.Track()
-	operator := c.Client(identity.Operator)
+	operator := c.Client(principal.Operator)
 	same(t, "merged into", must.Get(operator.Incident(t.Context(), 2)).MergedInto, 1)
 	_, err := operator.Acknowledge(t.Context(), 2)
 	if fails(t, "its acknowledgement", err, client.ErrConflict); !strings.Contains(fmt.Sprint(err), "incident 1") {

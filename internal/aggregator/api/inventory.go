@@ -10,7 +10,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 const inventoryPath = "/v1/inventory"
@@ -52,7 +52,7 @@ func (s *server) inventory(c *call) (any, error) {
 
 // A selection is the active lines with ids in [from, to) that pass some tests.
 type selection struct {
-	lines    *placement.Inventory
+	lines    *topology.Inventory
 	facts    *facts.Table
 	from, to uint32
 	tests    []func(line uint32) bool
@@ -74,7 +74,7 @@ const (
 // secondPass is added to the line's id in a cursor of partialMatches.
 const secondPass = 1 << 32
 
-func selectLines(c *call, lines *placement.Inventory, known *facts.Table) selection {
+func selectLines(c *call, lines *topology.Inventory, known *facts.Table) selection {
 	s := selection{lines: lines, facts: known, to: uint32(lines.Len()), tests: []func(uint32) bool{lines.Active}}
 	if c.flag("retired") {
 		s.tests[0] = func(line uint32) bool { return lines.Active(line) || isNewest(lines, line) }
@@ -113,7 +113,7 @@ func selectLines(c *call, lines *placement.Inventory, known *facts.Table) select
 }
 
 // isNewest reports whether no later id has a line's name.
-func isNewest(lines *placement.Inventory, line uint32) bool {
+func isNewest(lines *topology.Inventory, line uint32) bool {
 	newest, _ := lines.Lookup(lines.Name(line))
 	return newest == line
 }

@@ -11,9 +11,9 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -27,8 +27,8 @@ func withFacts(t *testing.T, names ...string) (*apitest.Cluster, caller) {
 	for i, name := range names {
 		file += fmt.Sprintf("%s,olt-%d,192.0.2.%d,%d,c%d\n", name, i%3, i+1, i+1, i)
 	}
-	c := apitest.New(t, apitest.Options{Replicas: 1, Inventory: must.Get(placement.ReadInventory(strings.NewReader(file), nil))})
-	return c, newCaller(t, c, 0, identity.Editor)
+	c := apitest.New(t, apitest.Options{Replicas: 1, Inventory: must.Get(topology.ReadInventory(strings.NewReader(file), nil))})
+	return c, newCaller(t, c, 0, principal.Editor)
 }
 
 // asPuts turns an export's rows into JSON, without one column.
@@ -50,7 +50,7 @@ func TestARetiredLineReturnsAsItWasButTakesNoAddressFromAnother(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	c, _ := withFacts(t)
-	editor, random := c.Client(identity.Editor), rand.New(rand.NewPCG(5, 6))
+	editor, random := c.Client(principal.Editor), rand.New(rand.NewPCG(5, 6))
 	read := func(name string) client.Line {
 		return all(t, editor.Inventory(t.Context(), client.LineQuery{Line: name}))[0]
 	}
@@ -81,6 +81,7 @@ func TestARetiredLineReturnsAsItWasButTakesNoAddressFromAnother(t *testing.T) {
 }
 
 func TestAnOldExportUndoesNoNewerEditUnasked(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c, ana := withFacts(t)
 	random := rand.New(rand.NewPCG(7, 8))
@@ -160,7 +161,7 @@ func TestNoRenameOrReturnChangesWhoOwnsAnAddress(t *testing.T) {
 	must.Get(c.Replicas[0].Submit(t.Context(), &state.TrackFaults{}))
 	c.Decide(nil, nil)
 	ana.put(200, `{"line":"L0","address":"192.0.2.200"},{"line":"L1","address":"192.0.2.200"},{"line":"L2","address":"192.0.2.4"}`)
-	editor, random, names := c.Client(identity.Editor), rand.New(rand.NewPCG(9, 10)), []string{"L0", "L1", "L2", "L3", "L4"}
+	editor, random, names := c.Client(principal.Editor), rand.New(rand.NewPCG(9, 10)), []string{"L0", "L1", "L2", "L3", "L4"}
 	read := func(name string) client.Line {
 		return all(t, editor.Inventory(t.Context(), client.LineQuery{Line: name}))[0]
 	}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -23,8 +23,8 @@ var stampCell = regexp.MustCompile(`(?m),(export_stamp|x[0-9a-f]+)$`)
 
 func TestAPutChangesOnlyWhatItNamesAndIsSafeToRepeat(t *testing.T) {
 	t.Parallel()
-	c := start(t, apitest.Options{Inventory: must.Get(placement.ReadInventory(strings.NewReader("line,node,address,ping_limit,cable\nA,n,192.0.2.1,5,c1\nB,n,192.0.2.2,,c1\n"), nil))})
-	ana, reader := newCaller(t, c, 0, identity.Editor), newCaller(t, c, 1, identity.Reader)
+	c := start(t, apitest.Options{Inventory: must.Get(topology.ReadInventory(strings.NewReader("line,node,address,ping_limit,cable\nA,n,192.0.2.1,5,c1\nB,n,192.0.2.2,,c1\n"), nil))})
+	ana, reader := newCaller(t, c, 0, principal.Editor), newCaller(t, c, 1, principal.Reader)
 	for _, step := range []struct{ rows, result, export string }{
 		{`{"line":"A","address":"192.0.2.7"}`, `"changed":{"count":1,"first":["A"]}`, ",cable\nA,,n,,192.0.2.7,5,c1\nB,,n,,192.0.2.2,,c1\n"},
 		{`{"line":"B","Line Card":3,"labels":{"cable":"=c2"}},{"line":"A","node":"n"}`, `"unchanged":1,"new_labels":["line_card"]`, ",cable,line_card\nA,,n,,192.0.2.7,5,c1,\nB,,n,,192.0.2.2,,'=c2,3\n"},
@@ -40,7 +40,7 @@ func TestAPutChangesOnlyWhatItNamesAndIsSafeToRepeat(t *testing.T) {
 func TestAnEditWithAWrongRowIsRefusedWhole(t *testing.T) {
 	t.Parallel()
 	c := apitest.New(t, apitest.Options{})
-	ana := newCaller(t, c, 0, identity.Editor)
+	ana := newCaller(t, c, 0, principal.Editor)
 	before := ana.get(200, "/v1/inventory?format=csv")
 	for row, want := range map[string]string{
 		`{"line":"line-2","address":"192.0.2.0/24"}`:  `put 2 (line \"line-2\"): address`,
@@ -65,7 +65,7 @@ func TestALateEditUndoesNoNewerOneOfItsLines(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	c := start(t, apitest.Options{})
-	ana := newCaller(t, c, 0, identity.Editor)
+	ana := newCaller(t, c, 0, principal.Editor)
 	for round := range 8 { // What is kept of old edits is dropped more than once meanwhile.
 		address := fmt.Sprintf(`"address":"192.0.2.%d"}`, round+1)
 		late := ana.with(client.PositionHeader, strings.Split(ana.get(200, "/v1/position"), `"`)[3])
@@ -87,7 +87,7 @@ func TestALateEditUndoesNoNewerOneOfItsLines(t *testing.T) {
 func TestARepeatedEditLeavesNewerAddressesAlone(t *testing.T) {
 	t.Parallel()
 	c := start(t, apitest.Options{})
-	ana := newCaller(t, c, 0, identity.Editor)
+	ana := newCaller(t, c, 0, principal.Editor)
 	position := func() string { return strings.Split(ana.get(200, "/v1/position"), `"`)[3] }
 	first := position()
 	ana.put(200, `{"line":"line-2","address":"192.0.2.2"}`)
@@ -104,7 +104,7 @@ func TestARepeatedEditLeavesNewerAddressesAlone(t *testing.T) {
 func TestAStreamOfEditsMakesAnEventEveryTenMinutes(t *testing.T) {
 	t.Parallel()
 	c := start(t, apitest.Options{})
-	ana := newCaller(t, c, 0, identity.Editor)
+	ana := newCaller(t, c, 0, principal.Editor)
 	for window := range 200 {
 		if window < 70 || window == 199 {
 			ana.put(200, fmt.Sprintf(`{"line":"line-1","address":"192.0.2.%d"},{"line":"line-2","card":%d}`, window+1, window))
@@ -112,7 +112,7 @@ func TestAStreamOfEditsMakesAnEventEveryTenMinutes(t *testing.T) {
 		c.Decide(nil, nil)
 	}
 	var texts []string
-	for _, event := range all(t, c.Client(identity.Reader).Events(t.Context(), 0)) {
+	for _, event := range all(t, c.Client(principal.Reader).Events(t.Context(), 0)) {
 		texts = append(texts, event.By+" "+event.Text)
 	}
 	same(t, "events", texts, []string{
@@ -123,8 +123,8 @@ func TestAStreamOfEditsMakesAnEventEveryTenMinutes(t *testing.T) {
 
 func TestLinesAreFoundByTheirFacts(t *testing.T) {
 	t.Parallel()
-	c := start(t, apitest.Options{Inventory: placement.SyntheticInventory(2500)})
-	ana, reader := newCaller(t, c, 0, identity.Editor), c.Client(identity.Reader)
+	c := start(t, apitest.Options{Inventory: topology.SyntheticInventory(2500)})
+	ana, reader := newCaller(t, c, 0, principal.Editor), c.Client(principal.Reader)
 	ana.put(200, `{"line":"line-1","address":"192.0.2.1:80","customer":"St Mary's Hospital"},{"line":"line-2400","cable":"C1"}`)
 	ana.put(200, `{"line":"line-3","address":"192.0.2.1","cable":"c1"}`)
 	for want, query := range map[string]client.LineQuery{
@@ -155,18 +155,18 @@ func TestLinesAreFoundByTheirFacts(t *testing.T) {
 
 func TestANewLineInheritsNoAddressFromOneThatAnOldReleaseOnlyStaged(t *testing.T) {
 	t.Parallel()
-	lines := placement.SyntheticInventory(2)
-	lines.Listed = must.Get(placement.ReadInventory(strings.NewReader("line,address\nA,\nB,\ncancelled,192.0.2.1\n"), nil)).Listed
+	lines := topology.SyntheticInventory(2)
+	lines.Listed = must.Get(topology.ReadInventory(strings.NewReader("line,address\nA,\nB,\ncancelled,192.0.2.1\n"), nil)).Listed
 	c := start(t, apitest.Options{Inventory: lines})
-	ana := newCaller(t, c, 0, identity.Editor)
+	ana := newCaller(t, c, 0, principal.Editor)
 	ana.put(200, `{"line":"new"}`)
 	same(t, "the new line", ana.get(200, "/v1/inventory?line=new"), `{"items":[{"line":"new"}]}`+"\n")
 }
 
 func TestTakingAwayManyAddressesIsARisk(t *testing.T) {
 	t.Parallel()
-	c := start(t, apitest.Options{Inventory: must.Get(placement.ReadInventory(strings.NewReader("line,address\nA,192.0.2.1\nB,192.0.2.2\nC,\n"), nil))})
-	ana := newCaller(t, c, 0, identity.Editor)
+	c := start(t, apitest.Options{Inventory: must.Get(topology.ReadInventory(strings.NewReader("line,address\nA,192.0.2.1\nB,192.0.2.2\nC,\n"), nil))})
+	ana := newCaller(t, c, 0, principal.Editor)
 	const rows = `{"line":"A","address":""},{"line":"C","address":"192.0.2.2"}`
 	if got := ana.put(409, rows); !strings.Contains(got, "the addresses of 2 lines") {
 		t.Error(got)
@@ -180,11 +180,11 @@ func TestASearchForANumberFindsItWhole(t *testing.T) {
 	for i := range 60 {
 		file += fmt.Sprintf("L%d,north,%d,%d,%d,order %d\n", i, 4700+i/10, 900+i/5, 880100+i, 5500+i)
 	}
-	c := start(t, apitest.Options{Inventory: must.Get(placement.ReadInventory(strings.NewReader(file+"880124,south,1,1,,\n"), nil))})
+	c := start(t, apitest.Options{Inventory: must.Get(topology.ReadInventory(strings.NewReader(file+"880124,south,1,1,,\n"), nil))})
 	c.Decide(apitest.Lines(0, 60), nil)
 	c.Track()
 	for text, found := range map[string]bool{"880123": true, "880124": true, "4703": true, "907": true, "5507": true, "8801": false, "470": false} {
-		got := newCaller(t, c, 0, identity.Reader).get(200, "/v1/incidents?search="+text)
+		got := newCaller(t, c, 0, principal.Reader).get(200, "/v1/incidents?search="+text)
 		same(t, text, strings.Contains(got, `"id":1`), found)
 	}
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -17,8 +17,8 @@ var putLines = flag.Int("put-lines", 2_000_000, "how many lines BenchmarkAPutOfE
 
 // BenchmarkAPutOfEveryAddress times the client, the API, the planner and one replica in memory, together.
 func BenchmarkAPutOfEveryAddress(b *testing.B) {
-	c := apitest.New(b, apitest.Options{Inventory: placement.SyntheticInventory(*putLines), Replicas: 1})
-	editor, order := c.Client(identity.Editor), rand.Perm(*putLines)
+	c := apitest.New(b, apitest.Options{Inventory: topology.SyntheticInventory(*putLines), Replicas: 1})
+	editor, order := c.Client(principal.Editor), rand.Perm(*putLines)
 	for round := 1; b.Loop(); round++ {
 		b.StopTimer()
 		var edit client.InventoryEdit

@@ -11,8 +11,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -23,7 +23,7 @@ func TestALargePutStaysWithinTheMemoryOfItsLines(t *testing.T) {
 	lengthy.Test(t)
 	const lines, budget = 200_000, 120
 	var handler http.Handler
-	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 1, Wrap: func(h http.Handler) http.Handler {
+	c := apitest.New(t, apitest.Options{Inventory: topology.SyntheticInventory(lines), Replicas: 1, Wrap: func(h http.Handler) http.Handler {
 		handler = h
 		return h
 	}})
@@ -34,8 +34,8 @@ func TestALargePutStaysWithinTheMemoryOfItsLines(t *testing.T) {
 	body := must.Get(json.Marshal(edit))
 	request, answer := httptest.NewRequestWithContext(t.Context(), http.MethodPatch, "/v1/inventory", bytes.NewReader(body)), httptest.NewRecorder()
 	var present client.Position
-	must.Do(json.Unmarshal([]byte(newCaller(t, c, 0, identity.Editor).get(http.StatusOK, "/v1/position")), &present))
-	request.Header.Set("Authorization", "Bearer "+c.Token(identity.Editor))
+	must.Do(json.Unmarshal([]byte(newCaller(t, c, 0, principal.Editor).get(http.StatusOK, "/v1/position")), &present))
+	request.Header.Set("Authorization", "Bearer "+c.Token(principal.Editor))
 	request.Header.Set(client.PositionHeader, present.Position)
 	before, grown := liveMiB(), 0
 	c.Replicas[0].OnAppend(func() { grown = max(grown, (liveMiB()-before)<<20/lines) })

@@ -27,13 +27,19 @@ func (s *server) late(c *call) (any, error) {
 	if c.flag("pass") {
 		absent = lateAbsentOrMissed
 	}
-	answer, err := s.windowDocument(c, "late", absent, func(number int64) (document, error) {
-		list, err := s.Store.Late(number)
-		if err != nil {
-			return document{}, err
+	answer, err := s.windowDocument(c, "late", absent, func(number int64) list {
+		length := func() int {
+			late, _ := s.Store.PackedLate(number) // The read gives the error.
+			return late.Count
 		}
-		head := s.Store.Head()
-		return lateDocument(list, head.Schedule, head.Current.Inventory), nil
+		return list{s.onceOverdue(number, length), func() (document, error) {
+			late, err := s.Store.Late(number)
+			if err != nil {
+				return document{}, err
+			}
+			head := s.Store.Head()
+			return lateDocument(late, head.Schedule, head.Current.Inventory), nil
+		}}
 	})
 	if errors.Is(err, errMissed) { // Only a barrier shows that its list is still open.
 		if err = s.catchUp(c); err != nil {
@@ -89,27 +95,27 @@ func (s *server) growingList(c *call, name string, final finality, read func(win
 	if err := s.confirmUnlessFinal(c, number, final); err != nil {
 		return nil, err
 	}
-	var list state.PackedLate
+	var late state.PackedLate
 	var failed error
 	var seen [5]int64
 	_, err := s.await(c, wait, func(h *state.Head) bool {
 		if now := [5]int64{int64(h.LateSeq) + 1, h.Decided(), h.Passed, int64(h.MissedSeq), int64(len(h.Missed))}; now != seen {
 			seen = now
-			list, failed = read(number)
+			late, failed = read(number)
 		}
 		if failed != nil {
 			return !errors.Is(failed, state.ErrUndecided)
 		}
-		return list.Final || int64(list.Count) > after
+		return late.Final || int64(late.Count) > after
 	})
 	if err = cmp.Or(err, s.explainPart(number, failed, (*state.Head).LateAbsent)); err != nil {
 		return nil, err
 	}
 	// The list only grows, so its length tells its contents.
-	key := bodyKey{fmt.Sprint(name, list.Count, list.Final), number, negotiate(c.Request)}
-	return s.windowBody(c, key, func() (document, error) {
-		list, err := s.Store.Unpack(list)
-		heading := fmt.Appendf(nil, `{"window":%d,"final":%t,"complete":%t,`, number, list.Final, list.Complete)
-		return alertList(heading, len(list.Alerts), s.Store.Head().Current.Inventory, func(i int) wire.Alert { return list.Alerts[i] }), err
-	})
+	key := bodyKey{fmt.Sprint(name, late.Count, late.Final), number, negotiate(c.Request)}
+	return s.windowBody(c, key, list{s.onceOverdue(number, func() int { return late.Count }), func() (document, error) {
+		late, err := s.Store.Unpack(late)
+		heading := fmt.Appendf(nil, `{"window":%d,"final":%t,"complete":%t,`, number, late.Final, late.Complete)
+		return alertList(heading, len(late.Alerts), s.Store.Head().Current.Inventory, func(i int) wire.Alert { return late.Alerts[i] }), err
+	}})
 }

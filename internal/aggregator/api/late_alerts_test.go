@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -29,7 +29,7 @@ func TestAFollowerPassesTheLongestBacklog(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	for late, err := range c.Client(identity.Operator).FollowLate(ctx, first) {
+	for late, err := range c.Client(principal.Operator).FollowLate(ctx, first) {
 		if err != nil {
 			t.Fatal(err)
 		}

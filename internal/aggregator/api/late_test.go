@@ -15,8 +15,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -31,15 +31,15 @@ func TestAChangeWhoseSenderHasGoneIsDropped(t *testing.T) {
 		})
 	}})
 	c.Replicas[0].Set(apitest.Slow)
-	operator := newCaller(t, c, 0, identity.Operator)
+	operator := newCaller(t, c, 0, principal.Operator)
 	conn := must.Get(tls.Dial("tcp", operator.address, operator.tls))
 	const body = `{"everything": true, "seconds": 86400, "reason": "abandoned"}`
-	must.Get(fmt.Fprintf(conn, "POST /v1/silences HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", c.Token(identity.Operator), len(body), body))
+	must.Get(fmt.Fprintf(conn, "POST /v1/silences HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", c.Token(principal.Operator), len(body), body))
 	must.Do(conn.CloseWrite())
 	defer conn.Close()
 	<-handled
 	c.Replicas[0].Set(apitest.Healthy)
-	same(t, "silences", len(all(t, c.Client(identity.Operator).Silences(t.Context(), true))), 0)
+	same(t, "silences", len(all(t, c.Client(principal.Operator).Silences(t.Context(), true))), 0)
 }
 
 // now returns a caller whose requests all carry the present position, however late they are sent.
@@ -62,8 +62,8 @@ func TestALateAttemptUndoesNoNewerChange(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, apitest.Options{})
-			operator, first := newCaller(t, c, 0, identity.Operator), changes[0]
-			late := newCaller(t, c, 1, identity.Operator).now()
+			operator, first := newCaller(t, c, 0, principal.Operator), changes[0]
+			late := newCaller(t, c, 1, principal.Operator).now()
 			for _, newer := range changes[1:] {
 				operator.expect(http.StatusOK, http.MethodPost, newer.path, newer.body)
 			}
@@ -82,7 +82,7 @@ func TestALateAttemptUndoesNoNewerChange(t *testing.T) {
 
 func TestAPositionOutlastsOtherTopicsButNotFiveMinutesOrARestore(t *testing.T) {
 	c := start(t, apitest.Options{})
-	operator := newCaller(t, c, 0, identity.Operator)
+	operator := newCaller(t, c, 0, principal.Operator)
 	retain := func(by caller, code int) { by.expect(code, http.MethodPost, "/v1/retention", `{"windows": 1000}`) }
 	sender := operator.now()
 	operator.expect(http.StatusOK, http.MethodPost, "/v1/accept", `{"lines": ["line-1"]}`)
@@ -103,7 +103,7 @@ func TestAPositionOutlastsOtherTopicsButNotFiveMinutesOrARestore(t *testing.T) {
 
 func TestAnAcknowledgementFromBeforeAnEscalationIsRefused(t *testing.T) {
 	c := start(t, apitest.Options{})
-	operator := newCaller(t, c, 0, identity.Operator)
+	operator := newCaller(t, c, 0, principal.Operator)
 	c.Decide(apitest.Lines(0, 1), nil)
 	c.Track()
 	late := operator.now()
@@ -114,7 +114,7 @@ func TestAnAcknowledgementFromBeforeAnEscalationIsRefused(t *testing.T) {
 	informed := operator.now()
 	c.Decide(apitest.Lines(0, 48), nil)
 	c.Track()
-	same(t, "acknowledged", must.Get(c.Client(identity.Reader).Incident(t.Context(), 1)).Acknowledged, nil)
+	same(t, "acknowledged", must.Get(c.Client(principal.Reader).Incident(t.Context(), 1)).Acknowledged, nil)
 	informed.expect(http.StatusOK, http.MethodPost, "/v1/incidents/1/acknowledge", "")
 }
 
@@ -127,11 +127,11 @@ func TestAChangeWithNoPositionDatesFromItsArrival(t *testing.T) {
 			next.ServeHTTP(w, r)
 		})
 	}})
-	operator := newCaller(t, c, 0, identity.Operator)
+	operator := newCaller(t, c, 0, principal.Operator)
 	conn := must.Get(tls.Dial("tcp", operator.address, operator.tls))
 	defer conn.Close()
 	const body = `{"windows": 10}`
-	must.Get(fmt.Fprintf(conn, "POST /v1/retention HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", c.Token(identity.Operator), len(body)))
+	must.Get(fmt.Fprintf(conn, "POST /v1/retention HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", c.Token(principal.Operator), len(body)))
 	<-arrived
 	operator.expect(http.StatusOK, http.MethodPost, "/v1/retention", `{"windows": 500}`)
 	time.Sleep(time.Second)
@@ -155,9 +155,9 @@ func TestChangesSentTogetherAreAllMade(t *testing.T) {
 	c := withIncidents(t)
 	var senders sync.WaitGroup
 	for i := range 6 {
-		senders.Go(func() { must.Get(c.Client(identity.Operator).AddNote(t.Context(), 1, fmt.Sprint("client ", i))) })
+		senders.Go(func() { must.Get(c.Client(principal.Operator).AddNote(t.Context(), 1, fmt.Sprint("client ", i))) })
 		senders.Go(func() {
-			curl := newCaller(t, c, 0, identity.Operator)
+			curl := newCaller(t, c, 0, principal.Operator)
 			// On a starved machine a request can take over a second, and must then be sent again.
 			for heldUp := true; heldUp; {
 				began := time.Now()
@@ -172,5 +172,5 @@ func TestChangesSentTogetherAreAllMade(t *testing.T) {
 		})
 	}
 	senders.Wait()
-	same(t, "notes", len(must.Get(c.Client(identity.Reader).Incident(t.Context(), 1)).Notes), 12)
+	same(t, "notes", len(must.Get(c.Client(principal.Reader).Incident(t.Context(), 1)).Notes), 12)
 }

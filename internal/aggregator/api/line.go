@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -34,7 +34,7 @@ func (s *server) line(c *call) (uint32, error) {
 }
 
 // findLine forgives spaces around a name, and its case unless two lines differ only in that.
-func findLine(lines *placement.Inventory, typed string) (uint32, bool) {
+func findLine(lines *topology.Inventory, typed string) (uint32, bool) {
 	name := strings.TrimSpace(typed)
 	for _, exact := range []string{typed, name} {
 		if id, ok := lines.Lookup(exact); ok {
@@ -53,11 +53,11 @@ func findLine(lines *placement.Inventory, typed string) (uint32, bool) {
 	return lines.Lookup(found)
 }
 
-func placeOf(lines *placement.Inventory, id uint32) client.Place {
+func placeOf(lines *topology.Inventory, id uint32) client.Place {
 	return publicPlace(lines.Place(id), lines.Name(id))
 }
 
-func publicPlace(p placement.Place, line string) client.Place {
+func publicPlace(p topology.Place, line string) client.Place {
 	return client.Place{Region: p.Region, Node: p.Node, Port: p.Port, Line: line}
 }
 

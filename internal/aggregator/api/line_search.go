@@ -8,12 +8,12 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // lineSearch finds the lines whose name, place, address or labels have some text. It is for one goroutine.
 type lineSearch struct {
-	lines                   *placement.Inventory
+	lines                   *topology.Inventory
 	known                   *facts.Table
 	term                    facts.Term
 	has                     func(string) bool
@@ -27,7 +27,7 @@ type lineSearch struct {
 	inNames, inLabels bool
 }
 
-func newLineSearch(lines *placement.Inventory, known *facts.Table, text string) *lineSearch {
+func newLineSearch(lines *topology.Inventory, known *facts.Table, text string) *lineSearch {
 	term := known.Term(text)
 	return &lineSearch{
 		place: ^uint32(0), sieve: facts.NewSieve(term.Text),

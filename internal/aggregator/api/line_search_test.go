@@ -8,8 +8,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -18,8 +18,8 @@ func TestASearchGivesEachLineOnceAndExactMatchesFirst(t *testing.T) {
 	for line := range 30 {
 		file += fmt.Sprintf("L%d,[2001:db8::%d]:443,%d\n", line, 30-line, 30-line)
 	}
-	c := start(t, apitest.Options{Replicas: 1, Inventory: must.Get(placement.ReadInventory(strings.NewReader(file), nil))})
-	operator := c.Client(identity.Operator)
+	c := start(t, apitest.Options{Replicas: 1, Inventory: must.Get(topology.ReadInventory(strings.NewReader(file), nil))})
+	operator := c.Client(principal.Operator)
 	must.Get(operator.EditInventory(t.Context(), client.InventoryEdit{Retire: []string{"L13"}}))
 	find := func(q client.LineQuery) (names []string) {
 		for _, line := range all(t, operator.Inventory(t.Context(), q)) {
@@ -35,7 +35,7 @@ func TestASearchGivesEachLineOnceAndExactMatchesFirst(t *testing.T) {
 	}
 	same(t, "a retired line", find(client.LineQuery{Search: "customer=17", Retired: true}), []string{"L13"})
 
-	caller := newCaller(t, c, 0, identity.Reader)
+	caller := newCaller(t, c, 0, principal.Reader)
 	var paged []string
 	for cursor := "0"; cursor != ""; {
 		var page client.Page[client.Line]

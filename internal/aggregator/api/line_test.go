@@ -12,9 +12,9 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -38,7 +38,7 @@ func TestALinesHistoryAgreesWithItsWindows(t *testing.T) {
 			want[window] = is
 		}
 	}
-	spells := all(t, c.Client(identity.Reader).Spells(t.Context(), "line-100", client.Period{}))
+	spells := all(t, c.Client(principal.Reader).Spells(t.Context(), "line-100", client.Period{}))
 	got := map[int64]string{}
 	for _, spell := range spells {
 		for window := spell.From; window <= spell.Through; window++ {
@@ -51,7 +51,7 @@ func TestALinesHistoryAgreesWithItsWindows(t *testing.T) {
 	same(t, "windows", got, want)
 
 	var page client.History
-	if err := json.Unmarshal([]byte(newCaller(t, c, 0, identity.Reader).get(200, "/v1/history?line=line-100&limit=2&cursor="+fmt.Sprint(spells[1].From))), &page); err != nil {
+	if err := json.Unmarshal([]byte(newCaller(t, c, 0, principal.Reader).get(200, "/v1/history?line=line-100&limit=2&cursor="+fmt.Sprint(spells[1].From))), &page); err != nil {
 		t.Fatal(err)
 	}
 	same(t, "a page", page.Items, spells[2:4])
@@ -60,14 +60,14 @@ func TestALinesHistoryAgreesWithItsWindows(t *testing.T) {
 
 func TestEvidenceNamesCollectorsOnlyToOperators(t *testing.T) {
 	c := withIncidents(t)
-	for _, role := range []identity.Role{identity.Reader, identity.Operator} {
+	for _, role := range []principal.Role{principal.Reader, principal.Operator} {
 		caller := c.Client(role)
 		recent := must.Get(caller.Evidence(t.Context(), "line-900", client.FromLatest))
 		for _, evidence := range append(all(t, caller.IncidentEvidence(t.Context(), 1)), recent) {
 			var verdicts []string
 			for _, said := range evidence.Testimonies {
 				verdicts = append(verdicts, said.Verdict)
-				same(t, "named to "+string(role), said.Collector != "", role == identity.Operator)
+				same(t, "named to "+string(role), said.Collector != "", role == principal.Operator)
 			}
 			same(t, "order, which is not the seats'", strings.Join(verdicts, " "), "outlier outlier outlier normal missing")
 		}
@@ -79,7 +79,7 @@ func TestOnlyOpeningEvidenceOutlivesItsReports(t *testing.T) {
 	for range 5 {
 		c.Decide(nil, nil)
 	}
-	reader := c.Client(identity.Reader)
+	reader := c.Client(principal.Reader)
 	same(t, "opening", len(must.Get(reader.Evidence(t.Context(), "line-500", first+1)).Testimonies), 5)
 	_, err := reader.Evidence(t.Context(), "line-500", first+2)
 	fails(t, "a later window", err, client.ErrGone)
@@ -95,14 +95,14 @@ func TestEvidenceFollowsALineThatWasRetiredAndAddedAgain(t *testing.T) {
 	}
 	c.Decide(nil, nil)
 	for window, want := range map[int64]error{first: nil, first + 1: client.ErrGone, first + 2: nil} {
-		_, err := c.Client(identity.Reader).Evidence(t.Context(), "line-0", window)
+		_, err := c.Client(principal.Reader).Evidence(t.Context(), "line-0", window)
 		fails(t, fmt.Sprint("window ", window-first), err, want)
 	}
 }
 
 func TestQuarantineAsksBeforeItBlindsLines(t *testing.T) {
 	c := start(t, apitest.Options{})
-	operator, ctx := c.Client(identity.Operator), t.Context()
+	operator, ctx := c.Client(principal.Operator), t.Context()
 	committee := c.Head().Current.Committees[0]
 	var seats []string
 	for _, id := range committee.Members {
@@ -136,7 +136,7 @@ func TestALineIsBlindInLostWindows(t *testing.T) {
 	c.Decide(nil, nil)
 	c.Commit(&state.Lose{Through: first + 9})
 	var got [][2]int64
-	for _, spell := range all(t, c.Client(identity.Reader).Spells(t.Context(), "line-100", client.Period{})) {
+	for _, spell := range all(t, c.Client(principal.Reader).Spells(t.Context(), "line-100", client.Period{})) {
 		same(t, "state", spell.State, "blind")
 		got = append(got, [2]int64{spell.From - first, spell.Through - first})
 	}
@@ -160,7 +160,7 @@ func TestALineIsNotBlindWhileItIsOutOfTheInventory(t *testing.T) {
 	watched := dark()
 	change("line\nline-1\n")
 	dark()
-	spells := all(t, c.Client(identity.Reader).Spells(t.Context(), "new", client.Period{}))
+	spells := all(t, c.Client(principal.Reader).Spells(t.Context(), "new", client.Period{}))
 	same(t, "states", statesOf(spells), "unwatched blind unwatched")
 	if len(spells) == 3 && (spells[1].From != watched || spells[1].Through != watched+2) {
 		t.Errorf("it was blind in %+v, want only from window %d to %d", spells, watched, watched+2)
@@ -177,7 +177,7 @@ func statesOf(spells []client.Spell) string {
 
 func TestATimeWithoutARecordOfALineDoesNotReadAsHealthy(t *testing.T) {
 	c := start(t, apitest.Options{Replicas: 1})
-	begun, reader := c.Head().Schedule.Start(first), c.Client(identity.Reader)
+	begun, reader := c.Head().Schedule.Start(first), c.Client(principal.Reader)
 	states := func(line string, from, to time.Duration) string {
 		return statesOf(all(t, reader.Spells(t.Context(), line, client.Period{From: begun.Add(from), To: begun.Add(to)})))
 	}

@@ -8,26 +8,26 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // smallNetwork has 40 lines in each of two regions, and 20 in none. Both regions have a node a, and each node has two ports.
 func smallNetwork(t *testing.T) *apitest.Cluster {
-	builder := placement.NewBuilder(nil)
+	builder := topology.NewBuilder(nil)
 	for line := range 100 {
-		must.Get(builder.Add(fmt.Sprint("line-", line), placement.Place{Region: []string{"north", "south", ""}[line/40], Node: "abacd"[line/20:][:1], Port: fmt.Sprint(line / 10 % 2)}))
+		must.Get(builder.Add(fmt.Sprint("line-", line), topology.Place{Region: []string{"north", "south", ""}[line/40], Node: "abacd"[line/20:][:1], Port: fmt.Sprint(line / 10 % 2)}))
 	}
 	return start(t, apitest.Options{Replicas: 1, Inventory: builder.Build()})
 }
 
 func TestTheNetworkIsCountedByRegionNodeAndPort(t *testing.T) {
 	c := smallNetwork(t)
-	caller := newCaller(t, c, 0, identity.Reader)
+	caller := newCaller(t, c, 0, principal.Reader)
 	rows := func(region, node string) (rows []string) {
-		for _, a := range all(t, c.Client(identity.Reader).Network(t.Context(), region, node)) {
+		for _, a := range all(t, c.Client(principal.Reader).Network(t.Context(), region, node)) {
 			rows = append(rows, fmt.Sprintf("%s %d %d %d of %d", a.Place, a.FaultyLines, a.BlindLines, a.SilencedLines, a.TotalLines))
 		}
 		return rows
@@ -36,7 +36,7 @@ func TestTheNetworkIsCountedByRegionNodeAndPort(t *testing.T) {
 	c.Decide(apitest.Lines(70, 80), apitest.Lines(80, 83))
 	same(t, "regions", rows("", ""), []string{"south 10 0 0 of 40", "- 0 3 0 of 20", "north 0 0 0 of 40"})
 	same(t, "without a region", rows("-", ""), []string{"-/d 0 3 0 of 20"})
-	must.Get(c.Client(identity.Operator).AddSilence(t.Context(), client.SilenceRequest{Place: client.Place{Node: "c", Port: "0"}, Seconds: 3600, Reason: "work"}))
+	must.Get(c.Client(principal.Operator).AddSilence(t.Context(), client.SilenceRequest{Place: client.Place{Node: "c", Port: "0"}, Seconds: 3600, Reason: "work"}))
 	same(t, "ports", rows("", "c"), []string{"south/c/1 10 0 0 of 10", "south/c/0 0 0 10 of 10"})
 
 	window := c.Head().Last + 1
@@ -51,7 +51,7 @@ func TestTheNetworkIsCountedByRegionNodeAndPort(t *testing.T) {
 
 func TestThePagesOfTheNetworkKeepToOneWindow(t *testing.T) {
 	c := smallNetwork(t)
-	caller := newCaller(t, c, 0, identity.Reader)
+	caller := newCaller(t, c, 0, principal.Reader)
 	var regions []string
 	for next, line := "", uint32(0); line == 0 || next != ""; line += 40 {
 		c.Decide([]uint32{line % 100}, nil)

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // Most of the lines stay off, so that later windows store theirs as a difference.
@@ -23,7 +23,7 @@ func TestALineThatIsOffReadsSoEverywhere(t *testing.T) {
 			&state.AppendRecord{Window: head.Last + 1, NowMS: head.Schedule.Close(head.Last + 1).UnixMilli()})
 	}
 	c.Track()
-	caller := newCaller(t, c, 0, identity.Reader)
+	caller := newCaller(t, c, 0, principal.Reader)
 	for path, want := range map[string]string{
 		"/v1/network":                `"off_lines":199`,
 		"/v1/report?line=line-0":     `"healthy_seconds":30,"faulty_seconds":0,"unmeasured_seconds":86340,"silenced_seconds":0,"off_seconds":30`,

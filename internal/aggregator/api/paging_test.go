@@ -13,9 +13,9 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -23,7 +23,7 @@ import (
 func paged[T any](t *testing.T, c *apitest.Cluster, path string, name func(T) string, between func(page int)) (names []string) {
 	for n, cursor := 0, ""; n == 0 || cursor != ""; n++ {
 		var page client.Page[T]
-		must.Do(json.Unmarshal([]byte(newCaller(t, c, n%len(c.Replicas), identity.Operator).get(http.StatusOK, path+"&cursor="+cursor)), &page))
+		must.Do(json.Unmarshal([]byte(newCaller(t, c, n%len(c.Replicas), principal.Operator).get(http.StatusOK, path+"&cursor="+cursor)), &page))
 		for _, item := range page.Items {
 			names = append(names, name(item))
 		}
@@ -47,7 +47,7 @@ func TestALineThatTurnsLateBetweenTwoPagesIsOnOne(t *testing.T) {
 }
 
 func TestIncidentsThatChangeRankAreEachOnOnePage(t *testing.T) {
-	c := start(t, apitest.Options{Inventory: placement.SyntheticInventory(96000)})
+	c := start(t, apitest.Options{Inventory: topology.SyntheticInventory(96000)})
 	play := func(windows int, sizes ...uint32) {
 		var down []uint32
 		for i, size := range sizes {
@@ -83,7 +83,7 @@ func TestCollectorsThatMoveInAListAreEachOnOnePage(t *testing.T) {
 	same(t, "suspects", got, []string{"collector-0", "collector-1", "collector-3", "collector-2"})
 
 	for _, cursor := range []string{"3", base64.RawURLEncoding.EncodeToString([]byte(`{"s": [{"p": "AP////8H"}]}`))} { // The second claims 2^31 ids.
-		newCaller(t, c, 0, identity.Operator).get(http.StatusBadRequest, "/v1/suspects?cursor="+cursor)
+		newCaller(t, c, 0, principal.Operator).get(http.StatusBadRequest, "/v1/suspects?cursor="+cursor)
 	}
 
 	c.Commit(&state.Quarantine{Collectors: []uint32{0, 1, 2}})

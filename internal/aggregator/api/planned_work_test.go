@@ -7,8 +7,8 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -19,7 +19,7 @@ func TestASilenceByLabelRecursUntilItIsLifted(t *testing.T) {
 		c.Commit(statetest.Amend(line, facts.Patch{Labels: []facts.Label{{Name: "park", Value: "North"}}}))
 	}
 	c.Decide(nil, nil)
-	cluster, now := c.Client(identity.Responder), c.Now()
+	cluster, now := c.Client(principal.Responder), c.Now()
 	first := now.Add(-50 * time.Hour).Truncate(time.Second)
 	request := client.SilenceRequest{Label: "Park=north", From: first, Seconds: 3600, Every: "day", Reason: "closed"}
 	silence := must.Get(cluster.AddSilence(t.Context(), request))

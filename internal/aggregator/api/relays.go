@@ -64,6 +64,6 @@ func (s *server) setRelays(c *call) (any, error) {
 	}
 	c.describe(fmt.Sprintf("set the table of relays, which has %d", len(request.Relays)), nil, "")
 	mark := s.mark(c, "")
-	_, err := s.submit(c, &state.SetRelays{Relays: request.Relays, Mark: mark})
+	_, err := s.submit(c, &state.SetRelays{Relays: request.Relays, Term: s.Cluster.Now().UnixMicro(), Mark: mark})
 	return publicRelays(s.Store.Head(), table, mark), err
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -33,7 +33,7 @@ func TestARequiredFieldHasNoDefault(t *testing.T) {
 		"/v1/accept":               `{"lines": ["line-1"]}`,
 	}
 	c := withIncidents(t)
-	operator := newCaller(t, c, 0, identity.Operator)
+	operator := newCaller(t, c, 0, principal.Operator)
 	for path, item := range must.Get(specification()).Paths.Map() {
 		if item.Post == nil || item.Post.RequestBody == nil || item.Post.Tags[0] != "operator" {
 			continue
@@ -63,7 +63,7 @@ func (c caller) silence(body string) (s client.Silence) {
 
 func TestASilenceIsKnownByWhatWasStated(t *testing.T) {
 	c := start(t, apitest.Options{})
-	operator := newCaller(t, c, 0, identity.Operator)
+	operator := newCaller(t, c, 0, principal.Operator)
 	const fromNow = `{"everything": true, "seconds": 600, "reason": "works"}`
 	first := operator.silence(fromNow)
 	for c.Now().Before(first.From.Add(6 * time.Minute)) {
@@ -90,19 +90,19 @@ func TestASilenceIsKnownByWhatWasStated(t *testing.T) {
 
 func TestOnlyARepeatOfANoteIsDropped(t *testing.T) {
 	c := withIncidents(t)
-	operator := newCaller(t, c, 0, identity.Operator)
+	operator := newCaller(t, c, 0, principal.Operator)
 	for _, note := range [][2]string{{"back"}, {"back"}, {"down"}, {"back"}, {"back", "a"}, {"down", "b"}, {"back", "a"}} {
 		operator.with(client.KeyHeader, note[1]).expect(http.StatusOK, http.MethodPost, "/v1/incidents/1/notes", fmt.Sprintf(`{"text": %q}`, note[0]))
 	}
 	var texts []string
-	for _, note := range must.Get(c.Client(identity.Reader).Incident(t.Context(), 1)).Notes {
+	for _, note := range must.Get(c.Client(principal.Reader).Incident(t.Context(), 1)).Notes {
 		texts = append(texts, note.Text)
 	}
 	same(t, "notes", texts, []string{"back", "down", "back", "back", "down"})
 }
 
 func TestATimeThatJSONCannotHoldIsRefused(t *testing.T) {
-	operator := newCaller(t, start(t, apitest.Options{}), 0, identity.Operator)
+	operator := newCaller(t, start(t, apitest.Options{}), 0, principal.Operator)
 	for _, times := range []string{`"until": "9999-12-31T23:59:59-05:00"`, `"from": "9999-12-31T00:00:00Z", "seconds": 86400`, `"from": "0000-01-01T00:00:00+01:00", "until": "9000-01-01T00:00:00Z"`} {
 		operator.expect(http.StatusBadRequest, http.MethodPost, "/v1/silences", `{"everything": true, "reason": "x", `+times+`}`)
 	}
@@ -113,7 +113,7 @@ func TestATimeThatJSONCannotHoldIsRefused(t *testing.T) {
 
 func TestANoteThatIsSentAgainAfterAnotherIsAddedOnce(t *testing.T) {
 	c := withIncidents(t)
-	operator := c.Client(identity.Operator).Pin(c.Replicas[0].Address)
+	operator := c.Client(principal.Operator).Pin(c.Replicas[0].Address)
 	c.Replicas[0].Set(apitest.Forgetful)
 	for _, text := range []string{"ticket", "crew"} {
 		_, err := operator.AddNote(t.Context(), 1, text)

@@ -7,15 +7,15 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestEventsGoOnPastTheNumbersThatARestoreSkips(t *testing.T) {
 	c := withIncidents(t)
-	operator := c.Client(identity.Operator)
+	operator := c.Client(principal.Operator)
 	c.Commit(&state.Restore{}, &state.Resume{NowMS: 1})
 	same(t, "before any news", len(all(t, operator.Events(t.Context(), 0))), 2)
 	must.Get(operator.Acknowledge(t.Context(), 1))
@@ -27,7 +27,7 @@ func TestEventsGoOnPastTheNumbersThatARestoreSkips(t *testing.T) {
 func TestNumbersThatARestoreSkipsHaveNotExpired(t *testing.T) {
 	c := apitest.New(t, apitest.Options{})
 	c.Commit(&state.Restore{}, &state.Resume{NowMS: 1})
-	same(t, "after an event that the backup lacks", len(all(t, c.Client(identity.Reader).Events(t.Context(), 1))), 0)
+	same(t, "after an event that the backup lacks", len(all(t, c.Client(principal.Reader).Events(t.Context(), 1))), 0)
 }
 
 func TestAReaderGetsTheAlertsOfAListThatARestoreCutShort(t *testing.T) {
@@ -37,7 +37,7 @@ func TestAReaderGetsTheAlertsOfAListThatARestoreCutShort(t *testing.T) {
 		c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{1, 2}, 0), &state.AppendRecord{Window: window})
 	}
 	c.Commit(state.NewLate(first+1, []wire.Alert{{Line: 2, E: 200}}, false, false), new(state.Restore), &state.Resume{Through: first + 5})
-	reader := c.Client(identity.Reader)
+	reader := c.Client(principal.Reader)
 	_, err := reader.Late(t.Context(), first+1, 0)
 	fails(t, "the final list", err, client.ErrGone)
 	if alerts, final, err := reader.LateSoFar(t.Context(), first+1, 0, 0); err != nil || !final || len(alerts) != 1 {
@@ -67,7 +67,7 @@ func TestAFollowerSkipsNoListThatARestoreCutShort(t *testing.T) {
 	const resumed = first + open + 5
 	c.Commit(new(state.Restore), &state.Resume{Through: resumed - 1})
 	c.Commit(state.NewDecide(resumed, 1, nil, nil, nil, 0), &state.AppendRecord{Window: resumed})
-	reader := c.Client(identity.Reader)
+	reader := c.Client(principal.Reader)
 	for from := first; from < resumed; from++ {
 		var got []int64
 		for late, err := range reader.FollowLate(t.Context(), from) {

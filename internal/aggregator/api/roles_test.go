@@ -13,8 +13,8 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -57,8 +57,8 @@ func TestEveryRouteAdmitsExactlyItsRoles(t *testing.T) {
 		})
 	}})
 	c.Decide(nil, nil)
-	callers := map[string]caller{"nobody": newCaller(t, c, 0, identity.Reader).with("Authorization", "")}
-	for _, role := range identity.TokenRoles {
+	callers := map[string]caller{"nobody": newCaller(t, c, 0, principal.Reader).with("Authorization", "")}
+	for _, role := range principal.TokenRoles {
 		callers[string(role)] = newCaller(t, c, 0, role)
 	}
 	unknown := api.Routes()
@@ -87,19 +87,19 @@ func TestAResponderHandlesAnIncidentAndSeesNoCollector(t *testing.T) {
 	c := start(t, apitest.Options{})
 	c.Decide(apitest.Lines(0, 48), nil)
 	c.Track()
-	responder, ctx := c.Client(identity.Responder), t.Context()
+	responder, ctx := c.Client(principal.Responder), t.Context()
 	same(t, "taken by", must.Get(responder.Acknowledge(ctx, 1)).Acknowledged.By, "ana")
 	must.Get(responder.AddNote(ctx, 1, "crew sent"))
 	silence := must.Get(responder.AddSilence(ctx, client.SilenceRequest{Everything: true, Seconds: 60, Reason: "work"}))
 	must.Get(responder.LiftSilence(ctx, silence.ID))
 	same(t, "activity", typesOf(all(t, responder.Activity(ctx))), "unsilenced silenced noted acknowledged")
 	for _, path := range []string{"/v1/evidence?line=line-0", "/v1/incidents/1/evidence"} {
-		if body := newCaller(t, c, 0, identity.Responder).get(200, path); strings.Contains(body, "collector-") {
+		if body := newCaller(t, c, 0, principal.Responder).get(200, path); strings.Contains(body, "collector-") {
 			t.Errorf("%s: %s", path, body)
 		}
 	}
-	colleague(t, c, identity.Operator).expect(200, http.MethodPost, "/v1/revocations", `{"role":"responder","name":"ana"}`)
-	newCaller(t, c, 0, identity.Responder).get(401, "/v1/incidents")
+	colleague(t, c, principal.Operator).expect(200, http.MethodPost, "/v1/revocations", `{"role":"responder","name":"ana"}`)
+	newCaller(t, c, 0, principal.Responder).get(401, "/v1/incidents")
 }
 
 func typesOf(events []client.Event) string {
@@ -114,8 +114,8 @@ func TestAnOperatorsActIsAnEventThatNamesNoCollectorToOthers(t *testing.T) {
 	t.Parallel()
 	c := start(t, apitest.Options{})
 	c.Decide(nil, nil)
-	ana, ctx := newCaller(t, c, 0, identity.Operator), t.Context()
-	operator, responder := c.Client(identity.Operator), c.Client(identity.Responder)
+	ana, ctx := newCaller(t, c, 0, principal.Operator), t.Context()
+	operator, responder := c.Client(principal.Operator), c.Client(principal.Responder)
 	for _, act := range []struct{ path, body, text, detail string }{
 		{"quarantine", `{"collectors":["collector-1"],"reason":"odd"}`, "quarantined collectors", ": collector-1 (odd)"},
 		{"release", `{"collectors":["collector-1"]}`, "released collectors", ": collector-1"},
@@ -145,8 +145,8 @@ func TestATokenEndsAtItsExpiry(t *testing.T) {
 	c := start(t, apitest.Options{})
 	c.Decide(nil, nil)
 	end := c.Now().Add(time.Hour).UTC().Truncate(time.Second)
-	token := c.Tokens.Newest().IssueUntil(identity.Identity{Role: identity.Operator, Name: "bo"}, end)
-	bo := newCaller(t, c, 0, identity.Reader).with("Authorization", "Bearer "+token)
+	token := c.Tokens.Newest().IssueUntil(principal.Identity{Role: principal.Operator, Name: "bo"}, end)
+	bo := newCaller(t, c, 0, principal.Reader).with("Authorization", "Bearer "+token)
 	if me := bo.get(200, "/v1/me"); !strings.Contains(me, end.Format(time.RFC3339)) {
 		t.Error(me)
 	}

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quorvet/quorvet/internal/aggregator/budget"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // smallAnswer needs no room. A connection's own buffers are as large.
@@ -35,7 +35,7 @@ type claim struct {
 }
 
 // fits reports whether the claim covers an answer, and widens it if that needs no wait.
-func (c *claim) fits(who identity.Identity, size int) bool {
+func (c *claim) fits(who principal.Identity, size int) bool {
 	more := min(int64(size), c.share) - c.held
 	if size <= smallAnswer || more <= 0 {
 		return true
@@ -52,7 +52,7 @@ func (c *claim) fits(who identity.Identity, size int) bool {
 	return true
 }
 
-func (c *claim) identify(who identity.Identity) {
+func (c *claim) identify(who principal.Identity) {
 	if c.own == nil {
 		own, _ := c.names.LoadOrStore(who, semaphore.NewWeighted(c.share))
 		c.own = own.(*semaphore.Weighted)

@@ -16,7 +16,7 @@ import (
 	"weak"
 
 	"github.com/quorvet/quorvet/internal/aggregator/budget"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 const answerRoom = 96 << 20
@@ -36,7 +36,7 @@ func (r slowReader) Write(p []byte) (int, error) {
 
 func callBy(t *testing.T, name string, shared *room, w http.ResponseWriter) *call {
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
-	return &call{Request: request, writer: w, who: identity.Identity{Name: name}, claim: claim{room: shared}}
+	return &call{Request: request, writer: w, who: principal.Identity{Name: name}, claim: claim{room: shared}}
 }
 
 func TestSlowReadersOfStormsHoldOnlyTheCacheAndTheRoom(t *testing.T) {

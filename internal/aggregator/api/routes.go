@@ -11,18 +11,19 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // access is the least role that may use a route.
-type access = identity.Role
+type access = principal.Role
 
 const (
-	operators  = identity.Operator
-	editors    = identity.Editor
-	responders = identity.Responder
-	readers    = identity.Reader
+	operators  = principal.Operator
+	editors    = principal.Editor
+	responders = principal.Responder
+	readers    = principal.Reader
 	anyone     = access("anyone")
 )
 
@@ -229,7 +230,7 @@ func (s *server) mayServe(c *call, bound time.Duration) error {
 
 // maySeeSeats reports whether the caller of a readers' route is an operator who has surely not been revoked.
 func (s *server) maySeeSeats(c *call) bool {
-	return c.who.Role == identity.Operator && (!c.query.Has("stale") || s.mayServe(c, 0) == nil)
+	return c.who.Role == principal.Operator && (!c.query.Has("stale") || s.mayServe(c, 0) == nil)
 }
 
 func (s *server) freshen(c *call) error {

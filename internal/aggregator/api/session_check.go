@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/signon"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -33,7 +34,7 @@ func (s *server) checkSession(c *call) {
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), checkWait)
 	defer cancel()
-	s.awaitCheck(ctx, identity.SessionKey(c.token), identity.SealOf(c.token))
+	s.awaitCheck(ctx, principal.SessionKey(c.token), identity.SealOf(c.token))
 }
 
 func (s *server) awaitCheck(ctx context.Context, key string, seal identity.Seal) {
@@ -78,7 +79,7 @@ func (s *server) askProvider(key string, seal identity.Seal, session state.Sessi
 			return err
 		}
 	}
-	grant, err = s.SignOn.Recheck(ctx, identity.Identity{Role: session.Role, Name: session.Name}, grant)
+	grant, err = s.SignOn.Recheck(ctx, principal.Identity{Role: session.Role, Name: session.Name}, grant)
 	if errors.Is(err, signon.ErrDropped) && s.heirVouches(ctx, seal, session, grant) {
 		err = nil
 	}

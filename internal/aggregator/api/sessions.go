@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/signon"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -71,7 +72,7 @@ func (s *server) signIn(c *call) (any, error) {
 		}
 		session.Grant = identity.SealOf(answer.Token).Close(person.Grant, earlier...)
 	}
-	if err := s.open(c.Context(), &state.OpenSession{Key: identity.SessionKey(answer.Token), Session: session}); err != nil {
+	if err := s.open(c.Context(), &state.OpenSession{Key: principal.SessionKey(answer.Token), Session: session}); err != nil {
 		return nil, err
 	}
 	s.Logger.Info("signed in", "name", person.Name, "role", person.Role, "subject", person.Subject, "from", c.RemoteAddr, "rechecked", person.Grant != nil)
@@ -136,7 +137,7 @@ func (s *server) signOut(c *call) (any, error) {
 		return nil, refuse(http.StatusConflict, "this token is not a session's: only revoking it ends it")
 	}
 	return struct{}{}, s.insist(c.Context(), func(ctx context.Context) error {
-		_, err := s.Cluster.Submit(state.WithPosition(ctx, s.Store.Position()), &state.EndSessions{Key: identity.SessionKey(c.token)})
+		_, err := s.Cluster.Submit(state.WithPosition(ctx, s.Store.Position()), &state.EndSessions{Key: principal.SessionKey(c.token)})
 		return err
 	})
 }
@@ -146,7 +147,7 @@ func (s *server) awaitSession(c *call) error {
 	if !identity.IsSession(c.token) || !s.Cluster.Now().Before(identity.Expiry(c.token)) {
 		return nil
 	}
-	if _, known := s.Store.Head().Sessions[identity.SessionKey(c.token)]; known {
+	if _, known := s.Store.Head().Sessions[principal.SessionKey(c.token)]; known {
 		return nil
 	}
 	if !s.Cluster.Serving() || s.barrier(c.Context()) != nil {

@@ -24,7 +24,8 @@ func (s *server) set(c *call) (any, error) {
 		return nil, err
 	}
 	if !strings.Contains(c.Header.Get("Accept"), client.CompactSetType) {
-		return s.windowBody(c, bodyKey{"set", number, negotiate(c.Request)}, func() (document, error) { return s.setDocument(number) })
+		alerts := list{s.onceOverdue(number, s.counted(number, alertLines)), func() (document, error) { return s.setDocument(number) }}
+		return s.windowBody(c, bodyKey{"set", number, negotiate(c.Request)}, alerts)
 	}
 	resource, graded := "compact set", strings.Contains(strings.ReplaceAll(c.Header.Get("Accept"), " ", ""), client.GradedSetType)
 	if graded {
@@ -79,30 +80,35 @@ func (s *server) compactSet(number int64, graded bool) (*body, error) {
 }
 
 func (s *server) undecided(c *call) (any, error) {
-	return s.windowDocument(c, "undecided", (*state.Head).SetAbsent, func(number int64) (document, error) {
-		lines, err := s.Store.Undecided(number)
-		if err != nil {
-			return document{}, err
+	return s.windowDocument(c, "undecided", (*state.Head).SetAbsent, func(number int64) list {
+		length := func() int {
+			count, _ := s.Store.CountUndecided(number) // The read gives the error.
+			return count
 		}
-		all, err := s.isEveryLine(number, len(lines))
-		return lineList(number, all, lines, s.Store.Head().Current.Inventory), err
+		return list{length, func() (document, error) {
+			if epoch, all, err := s.everyLineOf(number, length()); err != nil || all {
+				return s.allLines(number, epoch), err
+			}
+			lines, err := s.Store.Undecided(number)
+			return lineList(number, false, lines, s.Store.Head().Current.Inventory), err
+		}}
 	})
 }
 
-// isEveryLine reports whether so many blind lines are a window's whole inventory. It decodes an old epoch only if they may be.
-func (s *server) isEveryLine(number int64, count int) (bool, error) {
+// everyLineOf reports whether so many blind lines are a window's whole inventory, and then of which epoch. It decodes an old epoch only if they may be.
+func (s *server) everyLineOf(number int64, count int) (epoch uint64, all bool, err error) {
 	possible := count > 0
-	err := s.Store.Summaries(number, number+1, false, func(summary wire.Summary) bool {
+	err = s.Store.Summaries(number, number+1, false, func(summary wire.Summary) bool {
 		possible = possible && summary.AllBlind
 		return false
 	})
 	if err != nil || !possible {
-		return false, err
+		return 0, false, err
 	}
 	set, err := s.Store.Set(number)
 	if err != nil {
-		return false, err
+		return 0, false, err
 	}
-	epoch, err := s.Store.EpochHeading(set.Epoch)
-	return err == nil && count == epoch.Rule.Lines, err
+	heading, err := s.Store.EpochHeading(set.Epoch)
+	return set.Epoch, err == nil && count == heading.Rule.Lines, err
 }

@@ -12,8 +12,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -24,14 +24,14 @@ func TestASetIsServedBeforeItsLabelAndNeverChanges(t *testing.T) {
 	const counts = heading + `"epoch":1,"alert_count":1,"blind_lines":3,"undecided_lines":2,"degraded_lines":3,`
 	check := func(replica int) {
 		t.Helper()
-		reader := newCaller(t, c, replica, identity.Reader)
+		reader := newCaller(t, c, replica, principal.Reader)
 		same(t, "set", reader.get(http.StatusOK, path+"/set?wait=20s"), counts+`"alerts":[{"line":"line-7","e":64424509440}]}`+"\n")
 		same(t, "compact", reader.with("Accept", client.CompactSetType).get(http.StatusOK, path+"/set?part=1&parts=2"),
 			counts+`"bytes":4,"crc32":2466740008}`+"\n\x00\x01\x0e\xff")
 		same(t, "undecided", reader.get(http.StatusOK, path+"/undecided"), `{"window":179900000,"all":false,"lines":["line-2","line-3"]}`+"\n")
 		same(t, "barriers", c.Replicas[replica].Barriers.Load(), 0)
 	}
-	reader := newCaller(t, c, 0, identity.Reader)
+	reader := newCaller(t, c, 0, principal.Reader)
 	reader.get(http.StatusNotFound, path+"/set")
 	c.Commit(state.NewDecide(apitest.First, 1, apitest.Alerts([]uint32{7}), []uint32{1}, []uint32{2, 3}, 3))
 	check(1)
@@ -56,7 +56,7 @@ func TestEveryLineCanBeUndecided(t *testing.T) {
 	c := start(t, apitest.Options{})
 	c.Commit(state.NewDecide(apitest.First, 1, nil, nil, apitest.Lines(0, 960), 0))
 	for _, replica := range c.Replicas[:2] {
-		got := must.Get(c.Client(identity.Reader).Pin(replica.Address).Undecided(t.Context(), apitest.First))
+		got := must.Get(c.Client(principal.Reader).Pin(replica.Address).Undecided(t.Context(), apitest.First))
 		if !got.All || len(got.Lines) != 960 {
 			t.Errorf("all is %v, with %d lines", got.All, len(got.Lines))
 		}
@@ -71,7 +71,7 @@ func TestAfterARestoreEachListSaysWhereToGoOn(t *testing.T) {
 	const first = apitest.First
 	c.Commit(state.NewDecide(first, 1, nil, nil, []uint32{1}, 0), &state.AppendRecord{Window: first},
 		state.NewDecide(first+1, 1, nil, nil, nil, 0), new(state.Restore), &state.Resume{Through: first + 5})
-	reader := newCaller(t, c, 0, identity.Reader)
+	reader := newCaller(t, c, 0, principal.Reader)
 	reader.get(http.StatusOK, fmt.Sprint("/v1/windows/", first+1, "/set"))
 	reader.get(http.StatusServiceUnavailable, "/v1/windows/latest/set")
 	for _, path := range []string{fmt.Sprint(first, "/late"), fmt.Sprint(first + 1), fmt.Sprint(first+2, "/set")} {
@@ -79,13 +79,13 @@ func TestAfterARestoreEachListSaysWhereToGoOn(t *testing.T) {
 		must.Do(json.NewDecoder(strings.NewReader(reader.get(http.StatusGone, "/v1/windows/"+path))).Decode(&gone))
 		same(t, path, gone.Next, first+6)
 	}
-	_, err := c.Client(identity.Reader).Late(t.Context(), first+6, time.Millisecond)
+	_, err := c.Client(principal.Reader).Late(t.Context(), first+6, time.Millisecond)
 	fails(t, "an open list", err, client.ErrNotFound)
 }
 
 func TestALateAlertCanBeReadBeforeItsListIsFinal(t *testing.T) {
 	c := start(t, apitest.Options{})
-	reader := c.Client(identity.Reader)
+	reader := c.Client(principal.Reader)
 	soFar := func(after int, wait time.Duration) string {
 		alerts, final, err := reader.LateSoFar(t.Context(), apitest.First, after, wait)
 		return fmt.Sprint(len(alerts), final, errors.Is(err, client.ErrNotFound))

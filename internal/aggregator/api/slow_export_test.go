@@ -10,8 +10,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -36,11 +36,11 @@ func TestASlowExportKeepsItsMomentButNoTableThatHasBeenReplaced(t *testing.T) {
 	lengthy.Test(t)
 	const lines = 100_000
 	var handler http.Handler
-	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 1, SpoolFolder: t.TempDir(), Wrap: func(h http.Handler) http.Handler {
+	c := apitest.New(t, apitest.Options{Inventory: topology.SyntheticInventory(lines), Replicas: 1, SpoolFolder: t.TempDir(), Wrap: func(h http.Handler) http.Handler {
 		handler = h
 		return h
 	}})
-	editor := c.Client(identity.Editor)
+	editor := c.Client(principal.Editor)
 	relabel := func(round int) {
 		var edit client.InventoryEdit
 		for id := range lines {
@@ -53,7 +53,7 @@ func TestASlowExportKeepsItsMomentButNoTableThatHasBeenReplaced(t *testing.T) {
 	must.Do(editor.ExportInventory(t.Context(), &want, client.LineQuery{}))
 
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/inventory?format=csv", nil)
-	request.Header.Set("Authorization", "Bearer "+c.Token(identity.Reader))
+	request.Header.Set("Authorization", "Bearer "+c.Token(principal.Reader))
 	var parts, pinned, freed int
 	reader := &watchedReader{httptest.NewRecorder(), want.Bytes(), func() {
 		switch parts++; parts {

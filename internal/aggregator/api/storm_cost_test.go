@@ -10,9 +10,10 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/topology"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 const stormLines = 200_000
@@ -20,13 +21,13 @@ const stormLines = 200_000
 // stormy returns a cluster, and a way to read from it with no network in between.
 func stormy(t *testing.T) (_ *apitest.Cluster, get func(w http.ResponseWriter, path, encoding string)) {
 	var handler http.Handler
-	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(stormLines), Replicas: 1, Wrap: func(h http.Handler) http.Handler {
+	c := apitest.New(t, apitest.Options{Inventory: topology.SyntheticInventory(stormLines), Replicas: 1, Wrap: func(h http.Handler) http.Handler {
 		handler = h
 		return h
 	}})
 	return c, func(w http.ResponseWriter, path, encoding string) {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil)
-		request.Header.Set("Authorization", "Bearer "+c.Token(identity.Reader))
+		request.Header.Set("Authorization", "Bearer "+c.Token(principal.Reader))
 		request.Header.Set("Accept-Encoding", encoding)
 		handler.ServeHTTP(w, request)
 	}
@@ -56,6 +57,7 @@ func heldByPlainReaders(t *testing.T, windows, each int64) int {
 }
 
 func TestSlowReadersThatTakeNoCompressionHoldNoWholeStorm(t *testing.T) {
+	lengthy.Test(t)
 	const windows = 6
 	if held := heldByPlainReaders(t, windows, 1); held > 3*windows { // One list is 7 MiB.
 		t.Errorf("%d readers hold %d MiB", windows, held)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -16,12 +16,12 @@ import (
 // hold it decoded. The readers share the server's cores.
 func BenchmarkDelivery(b *testing.B) {
 	const lines = 2_000_000
-	c := apitest.New(b, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 1})
+	c := apitest.New(b, apitest.Options{Inventory: topology.SyntheticInventory(lines), Replicas: 1})
 	for _, load := range []struct{ alerts, readers int }{{6000, 1}, {6000, 8}, {lines, 1}, {lines, 8}} {
 		alerts := apitest.Scatter(load.alerts, lines)
 		readers := make([]*client.Client, load.readers)
 		for i := range readers {
-			readers[i] = c.Client(identity.Reader)
+			readers[i] = c.Client(principal.Reader)
 			must.Get(readers[i].Status(b.Context()))
 		}
 		b.Run(fmt.Sprintf("alerts=%d/readers=%d", load.alerts, load.readers), func(b *testing.B) {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -33,24 +33,24 @@ func TestAWindowsLinesAreListedOnceEach(t *testing.T) {
 		{"blind", ""}:     "line-5 late, line-3 undecided, line-4 undecided, line-2 blind",
 	} {
 		var got []string
-		for _, l := range all(t, c.Client(identity.Reader).SearchLines(t.Context(), window, query[0], query[1])) {
+		for _, l := range all(t, c.Client(principal.Reader).SearchLines(t.Context(), window, query[0], query[1])) {
 			got = append(got, l.Line+" "+l.State)
 		}
 		same(t, fmt.Sprint(query), strings.Join(got, ", "), want)
 	}
 	var page client.WindowLines
-	must.Do(json.Unmarshal([]byte(newCaller(t, c, 0, identity.Reader).get(200, fmt.Sprintf("/v1/windows/%d/lines", window))), &page))
+	must.Do(json.Unmarshal([]byte(newCaller(t, c, 0, principal.Reader).get(200, fmt.Sprintf("/v1/windows/%d/lines", window))), &page))
 	same(t, "counts", []any{page.UndecidedLines, page.LateAlerts, page.LateFinal}, []any{3, 1, false})
 
 	dark := c.Decide(nil, apitest.Lines(0, 960))
-	same(t, "all blind", len(all(t, c.Client(identity.Reader).SearchLines(t.Context(), dark, "blind", ""))), 960)
+	same(t, "all blind", len(all(t, c.Client(principal.Reader).SearchLines(t.Context(), dark, "blind", ""))), 960)
 }
 
 func TestHistoryTellsLateAlertsAndUndecidedLines(t *testing.T) {
 	c, window := withLateAlert(t)
 	for range 2 {
 		for line, want := range map[string]string{"line-2": "blind false false", "line-4": "blind true false", "line-5": "alert false true"} {
-			spell := all(t, c.Client(identity.Reader).Spells(t.Context(), line, client.Period{}))[0]
+			spell := all(t, c.Client(principal.Reader).Spells(t.Context(), line, client.Period{}))[0]
 			same(t, line, fmt.Sprint(spell.State, " ", spell.Undecided, spell.Late), want)
 		}
 		if len(c.Head().Open) > 0 {
@@ -60,14 +60,14 @@ func TestHistoryTellsLateAlertsAndUndecidedLines(t *testing.T) {
 }
 
 func TestALineIsFoundThoughItsNameIsTypedLoosely(t *testing.T) {
-	lines := placement.NewBuilder(nil)
+	lines := topology.NewBuilder(nil)
 	for _, name := range []string{"Oslo-1", "twin", "TWIN"} {
-		must.Get(lines.Add(name, placement.Place{}))
+		must.Get(lines.Add(name, topology.Place{}))
 	}
 	c := start(t, apitest.Options{Inventory: lines.Build(), Replicas: 1})
 	c.Decide([]uint32{0, 2}, nil)
 	for typed, want := range map[string]string{" oslo-1\t": "Oslo-1", "twin ": "twin", "TWIN": "TWIN", "Twin": "", "oslo": ""} {
-		found, err := c.Client(identity.Reader).Evidence(t.Context(), typed, client.FromLatest)
+		found, err := c.Client(principal.Reader).Evidence(t.Context(), typed, client.FromLatest)
 		if found.Line != want || (err != nil) != (want == "") {
 			t.Errorf("%q found %q, %v", typed, found.Line, err)
 		}
@@ -75,7 +75,7 @@ func TestALineIsFoundThoughItsNameIsTypedLoosely(t *testing.T) {
 }
 
 func TestTheWorstIncidentsComeFirstAndSayWhatIsLeft(t *testing.T) {
-	c := start(t, apitest.Options{Inventory: placement.SyntheticInventory(9600), Replicas: 1})
+	c := start(t, apitest.Options{Inventory: topology.SyntheticInventory(9600), Replicas: 1})
 	node, port := apitest.Lines(0, 200), apitest.Lines(960, 1008)
 	c.Decide(apitest.Lines(5000, 5012), nil)
 	c.Decide(append(node, apitest.Lines(5000, 5012)...), nil)
@@ -85,7 +85,7 @@ func TestTheWorstIncidentsComeFirstAndSayWhatIsLeft(t *testing.T) {
 	}
 	c.Track()
 	var got []string
-	for _, i := range all(t, c.Client(identity.Reader).Incidents(t.Context(), client.IncidentQuery{WorstFirst: true})) {
+	for _, i := range all(t, c.Client(principal.Reader).Incidents(t.Context(), client.IncidentQuery{WorstFirst: true})) {
 		count, _, _ := strings.Cut(i.Title, " faulty")
 		got = append(got, count)
 	}

@@ -23,29 +23,27 @@ func (s *server) window(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.windowBody(c, bodyKey{"record", number, negotiate(c.Request)}, func() (document, error) {
+	return s.windowBody(c, bodyKey{"record", number, negotiate(c.Request)}, list{s.onceOverdue(number, s.counted(number, alertLines)), func() (document, error) {
 		record, err := s.Store.PackedRecord(number)
 		if err != nil {
 			return document{}, err
 		}
 		return alertDocument(record, s.Store.Head()), nil
-	})
+	}})
 }
 
 func (s *server) blind(c *call) (any, error) {
-	return s.windowDocument(c, "blind", (*state.Head).Absent, func(number int64) (document, error) {
-		record, err := s.Store.PackedRecord(number)
-		if err != nil {
-			return document{}, err
-		}
-		if !record.AllBlind {
+	return s.windowDocument(c, "blind", (*state.Head).Absent, func(number int64) list {
+		return list{s.counted(number, blindLines), func() (document, error) {
+			record, err := s.Store.PackedRecord(number)
+			switch {
+			case err != nil:
+				return document{}, err
+			case record.AllBlind:
+				return s.allLines(number, record.Epoch), nil
+			}
 			return lineList(number, false, record.Blind, s.Store.Head().Current.Inventory), nil
-		}
-		lines, err := s.Store.LinesIn(record.Epoch)
-		if err != nil {
-			return document{}, err
-		}
-		return lineList(number, true, lines, s.Store.Head().Current.Inventory), nil
+		}}
 	})
 }
 
@@ -168,26 +166,32 @@ func (s *server) record(number int64) (*state.PackedRecord, error) {
 }
 
 // windowDocument serves one of a numbered window's lists.
-func (s *server) windowDocument(c *call, resource string, absent absence, read func(number int64) (document, error)) (any, error) {
+func (s *server) windowDocument(c *call, resource string, absent absence, of func(number int64) list) (any, error) {
 	number, err := s.findWindow(c, absent, nil)
 	if err != nil {
 		return nil, err
 	}
-	return s.windowBody(c, bodyKey{resource, number, negotiate(c.Request)}, func() (document, error) { return read(number) })
+	return s.windowBody(c, bodyKey{resource, number, negotiate(c.Request)}, of(number))
 }
 
-func (s *server) windowBody(c *call, key bodyKey, read func() (document, error)) (sender, error) {
+func (s *server) windowBody(c *call, key bodyKey, l list) (sender, error) {
 	unpack := key.encoding == plain
 	if unpack {
 		key.encoding = zstandard
 	}
 	fetch := func() (*body, error) {
+		if b, cached := s.bodies.find(key); cached {
+			return b, nil
+		}
+		if l.length != nil && l.length() >= bulkItems {
+			return s.bulkBody(c.Context(), key, l.read)
+		}
 		return s.sharedBody(c, key, func() (*body, error) {
-			d, err := read()
+			d, err := l.read()
 			if err != nil {
 				return nil, err
 			}
-			return d.render(key.encoding), nil
+			return d.filledAndRendered(key.encoding)
 		})
 	}
 	b, err := fetch()

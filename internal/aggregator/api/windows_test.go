@@ -11,10 +11,10 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -23,10 +23,10 @@ const first = apitest.First
 
 func windowPath(window int64) string { return fmt.Sprintf("/v1/windows/%d", window) }
 
-func inventory(t *testing.T, names ...string) *placement.Inventory {
-	builder := placement.NewBuilder(nil)
+func inventory(t *testing.T, names ...string) *topology.Inventory {
+	builder := topology.NewBuilder(nil)
 	for _, name := range names {
-		must.Get(builder.Add(name, placement.Place{}))
+		must.Get(builder.Add(name, topology.Place{}))
 	}
 	return builder.Build()
 }
@@ -39,7 +39,7 @@ func TestTheBytesOfAWindowAreFixed(t *testing.T) {
 		`"epoch":1,"alert_count":2,"blind_lines":1,"degraded_lines":1,"latency_ms":1234,"previous":"` + strings.Repeat("0", 64) +
 		`","digest":"` + c.Head().Digest.String() + `","alerts":[{"line":"a","e":20},{"line":"<b>&\"é\\","e":64424509440}]}` + "\n"
 	for replica := range c.Replicas {
-		curl := newCaller(t, c, replica, identity.Reader)
+		curl := newCaller(t, c, replica, principal.Reader)
 		same(t, "by number", curl.get(200, windowPath(first)), want)
 		same(t, "latest", curl.get(200, "/v1/windows/latest"), want)
 		same(t, "blind", curl.get(200, windowPath(first)+"/blind"), `{"window":179900000,"all":false,"lines":["d"]}`+"\n")
@@ -53,7 +53,7 @@ func TestAnOutsiderCanRecomputeEveryDigest(t *testing.T) {
 	c.DecideAfter(time.Minute, apitest.Alerts([]uint32{7}), apitest.Lines(201, 401))
 	last := c.Decide(nil, apitest.Lines(0, 960))
 
-	reader := c.Client(identity.Reader)
+	reader := c.Client(principal.Reader)
 	cluster, previous := must.Get(reader.Status(t.Context())).Cluster, strings.Repeat("0", 64)
 	for number := first; number <= last; number++ {
 		window, blind := must.Get(reader.Window(t.Context(), number)), must.Get(reader.Blind(t.Context(), number))
@@ -67,9 +67,9 @@ func TestAnOutsiderCanRecomputeEveryDigest(t *testing.T) {
 
 func TestEveryEncodingGivesTheSameBytes(t *testing.T) {
 	const lines = 70_000 // Three parts.
-	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 1})
+	c := apitest.New(t, apitest.Options{Inventory: topology.SyntheticInventory(lines), Replicas: 1})
 	path := windowPath(c.Decide(apitest.Lines(0, lines), nil))
-	curl := newCaller(t, c, 0, identity.Reader)
+	curl := newCaller(t, c, 0, principal.Reader)
 	plain := curl.with("Accept-Encoding", "gzip;q=0, br").get(200, path)
 	var window client.Window
 	if err := json.Unmarshal([]byte(plain), &window); err != nil || len(window.Alerts) != lines {
@@ -78,13 +78,13 @@ func TestEveryEncodingGivesTheSameBytes(t *testing.T) {
 	unzipper := must.Get(gzip.NewReader(strings.NewReader(curl.with("Accept-Encoding", "deflate, gzip").get(200, path))))
 	unzipper.Multistream(false)
 	same(t, "gzip", string(must.Get(io.ReadAll(unzipper))) == plain, true)
-	same(t, "zstd", string(must.Get(c.Client(identity.Reader).Raw(t.Context(), path))) == plain, true)
+	same(t, "zstd", string(must.Get(c.Client(principal.Reader).Raw(t.Context(), path))) == plain, true)
 	same(t, "zstd is smaller", len(curl.with("Accept-Encoding", "zstd").get(200, path)) < len(plain)/4, true)
 }
 
 func TestAReplicaSaysOnlyWhatItKnows(t *testing.T) {
 	c := start(t, apitest.Options{})
-	replica, curl := c.Replicas[0], newCaller(t, c, 0, identity.Reader)
+	replica, curl := c.Replicas[0], newCaller(t, c, 0, principal.Reader)
 	curl.get(404, "/v1/windows/latest")
 	held := c.Decide(nil, nil)
 
@@ -114,7 +114,7 @@ func TestAReplicaSaysOnlyWhatItKnows(t *testing.T) {
 func TestLatestNeverGoesBackwards(t *testing.T) {
 	c := start(t, apitest.Options{})
 	c.Replicas[1].Set(apitest.Behind)
-	reader := c.Client(identity.Reader)
+	reader := c.Client(principal.Reader)
 	for range 3 {
 		decided := c.Decide(nil, nil)
 		for _, address := range reader.Addresses() {
@@ -128,7 +128,7 @@ func TestALongPollEndsWithTheDecision(t *testing.T) {
 	c := start(t, apitest.Options{Replicas: 1})
 	answers := make(chan *client.Window)
 	go func() {
-		window, _ := c.Client(identity.Reader).Await(t.Context(), first, time.Minute)
+		window, _ := c.Client(principal.Reader).Await(t.Context(), first, time.Minute)
 		answers <- window
 	}()
 	for c.Replicas[0].Barriers.Load() == 0 { // Its first probe shows that it is waiting.
@@ -146,13 +146,13 @@ func TestALongPollOnACutOffReplicaFailsEarly(t *testing.T) {
 	t.Parallel()
 	c := start(t, apitest.Options{Replicas: 1})
 	c.Replicas[0].Set(apitest.CutOff)
-	newCaller(t, c, 0, identity.Reader).get(503, windowPath(first)+"?wait=60")
+	newCaller(t, c, 0, principal.Reader).get(503, windowPath(first)+"?wait=60")
 	same(t, "probes", c.Replicas[0].Barriers.Load(), 1)
 }
 
 func TestWindowsThatAreGoneSayWhereToGoOn(t *testing.T) {
 	c := start(t, apitest.Options{})
-	curl := newCaller(t, c, 0, identity.Reader)
+	curl := newCaller(t, c, 0, principal.Reader)
 	gone := func(window, next int64) {
 		t.Helper()
 		if body := curl.get(410, windowPath(window)); !strings.Contains(body, fmt.Sprintf(`"next":%d`, next)) {
@@ -174,7 +174,7 @@ func TestWindowsThatAreGoneSayWhereToGoOn(t *testing.T) {
 // The cluster that was backed up may have decided windows since, and readers may have had them.
 func TestARestoreFromBeforeTheFirstWindowDoesNotSayThatThereWasNone(t *testing.T) {
 	c := start(t, apitest.Options{})
-	curl := newCaller(t, c, 0, identity.Reader)
+	curl := newCaller(t, c, 0, principal.Reader)
 	curl.get(404, "/v1/windows/latest")
 	c.Commit(&state.Lose{Through: first + 5})
 	curl.get(503, "/v1/windows/latest")
@@ -182,12 +182,12 @@ func TestARestoreFromBeforeTheFirstWindowDoesNotSayThatThereWasNone(t *testing.T
 }
 
 func TestPagesOfWindowsAndAlerts(t *testing.T) {
-	c := start(t, apitest.Options{Inventory: placement.SyntheticInventory(2500), Replicas: 1})
+	c := start(t, apitest.Options{Inventory: topology.SyntheticInventory(2500), Replicas: 1})
 	for range 1100 {
 		c.Decide(nil, nil)
 	}
 	storm := c.Decide(apitest.Lines(0, 2500), nil)
-	reader := c.Client(identity.Reader)
+	reader := c.Client(principal.Reader)
 	summaries := all(t, reader.Summaries(t.Context(), client.Period{}))
 	for i, summary := range summaries {
 		same(t, "window", summary.Number, storm-int64(i))

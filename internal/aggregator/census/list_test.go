@@ -12,10 +12,10 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -41,7 +41,7 @@ func pagesOf(books []Book) map[uint64]Page {
 func TestTheTroubledComeFirstWithEachOfTheirStates(t *testing.T) {
 	t.Parallel()
 	r, books, now := newReplica(t, 300, 9, 3), make([]Book, 5), closed.Add(9*time.Second)
-	r.Must(t, &state.Quarantine{Collectors: []uint32{5}}, &state.Revoke{Role: identity.Collector, Name: r.Head().Current.Collectors[6].Name})
+	r.Must(t, &state.Quarantine{Collectors: []uint32{5}}, &state.Revoke{Role: principal.Collector, Name: r.Head().Current.Collectors[6].Name})
 	books[0].Reported(0, now, last, 0) // Its copy came in time.
 	books[1].Reported(0, closed.Add(time.Second), last, 0)
 	books[1].Reported(0, now, last-7, 100)

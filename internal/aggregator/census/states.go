@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 const (
@@ -63,7 +63,7 @@ func (s states) when(holds bool) states {
 
 func (l *List) statesOf(r *Row) states {
 	name := l.enrolled[r.Collector].Name
-	if len(l.head.Revoked) > 0 && l.head.IsRevoked(identity.Identity{Role: identity.Collector, Name: name}) {
+	if len(l.head.Revoked) > 0 && l.head.IsRevoked(principal.Identity{Role: principal.Collector, Name: name}) {
 		return revoked
 	}
 	_, held := l.head.Quarantined[r.Collector]

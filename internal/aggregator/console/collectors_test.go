@@ -11,9 +11,9 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 func TestTheFleetShowsTheTroubledFirstAndTheirWordsAsTextAtAnyWidth(t *testing.T) {
@@ -37,7 +37,7 @@ func TestTheFleetShowsTheTroubledFirstAndTheirWordsAsTextAtAnyWidth(t *testing.T
 	const listed = `[...document.querySelectorAll("tbody td.main")].map(c => c.firstChild.textContent.slice(10)).join("") === %q`
 
 	b := newBrowser(t)
-	b.open(c.Replicas[0].Address, c.Token(identity.Operator))
+	b.open(c.Replicas[0].Address, c.Token(principal.Operator))
 	for _, width := range []int64{1280, 900, 360} {
 		b.do(chromedp.EmulateViewport(width, 1000))
 		b.activate("Collectors")

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 )
 
@@ -37,7 +37,7 @@ func startDemo(t *testing.T) *folder.Client {
 			t.Fatal("the demo published nothing, or has no graph")
 		}
 	}
-	access, err := folder.LoadClient(dir, identity.Operator)
+	access, err := folder.LoadClient(dir, principal.Operator)
 	if err != nil {
 		t.Fatal(err)
 	}

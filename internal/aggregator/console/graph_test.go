@@ -9,9 +9,9 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 func TestALinesGraphShowsItsFaultAndNoLieAtAnyWidth(t *testing.T) {
@@ -20,7 +20,7 @@ func TestALinesGraphShowsItsFaultAndNoLieAtAnyWidth(t *testing.T) {
 		c.Decide([]uint32{7}, nil)
 	}
 	b := newBrowser(t)
-	b.open(c.Replicas[0].Address, c.Token(identity.Reader))
+	b.open(c.Replicas[0].Address, c.Token(principal.Reader))
 	const shaded = `document.querySelector(".graph .mark-alert")?.getBBox().width`
 	for _, width := range []int64{1280, 360} {
 		b.do(chromedp.EmulateViewport(width, 1000))
@@ -53,7 +53,7 @@ func TestADegradedPortsTicketAndItsRowShowItsGraph(t *testing.T) {
 	}
 	c.Track()
 	b := newBrowser(t)
-	b.open(c.Replicas[0].Address, c.Token(identity.Reader))
+	b.open(c.Replicas[0].Address, c.Token(principal.Reader))
 	for _, width := range []int64{1280, 360} {
 		b.do(chromedp.EmulateViewport(width, 1000))
 		b.visit("incident?id=1")

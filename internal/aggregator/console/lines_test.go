@@ -9,8 +9,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -23,14 +23,14 @@ func withCustomers(t *testing.T) (*apitest.Cluster, browser) {
 		fmt.Fprintf(&file, "L%d,olt-1,port-%d,10.0.%d.%d,%d\n", line, line/16, n/200, n%200+1, n+1)
 	}
 	file.WriteString("77,olt-2,spare,2001:db8::7,\n")
-	c := apitest.New(t, apitest.Options{Replicas: 1, Inventory: must.Get(placement.ReadInventory(strings.NewReader(file.String()), nil))})
+	c := apitest.New(t, apitest.Options{Replicas: 1, Inventory: must.Get(topology.ReadInventory(strings.NewReader(file.String()), nil))})
 	c.Decide(apitest.Lines(0, 16), nil)
 	return c, showing(t, c, "1")
 }
 
 // edit changes the inventory, and plays windows with some faulty lines until that has taken effect.
 func edit(t *testing.T, c *apitest.Cluster, change client.InventoryEdit, faulty ...uint32) {
-	must.Get(c.Client(identity.Operator).EditInventory(t.Context(), change))
+	must.Get(c.Client(principal.Operator).EditInventory(t.Context(), change))
 	for range 4 {
 		var alerts []uint32
 		for _, line := range faulty {

@@ -15,9 +15,9 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -41,7 +41,7 @@ func silence(c *apitest.Cluster, reason string, place incident.Place, after time
 }
 
 func TestAClickOnARowThatHasJustMovedAsksFirst(t *testing.T) {
-	c, b := withIncidents(t, identity.Operator)
+	c, b := withIncidents(t, principal.Operator)
 	silence(c, "mine", incident.Place{}, 0)
 	b.visit("silences")
 	b.sees("mine", "live")
@@ -58,7 +58,7 @@ func TestAClickOnARowThatHasJustMovedAsksFirst(t *testing.T) {
 }
 
 func TestANoteAndAnAcknowledgementInQuickSuccessionBothHappen(t *testing.T) {
-	_, b := withIncidents(t, identity.Operator)
+	_, b := withIncidents(t, principal.Operator)
 	b.visit("incident?id=1")
 	click := b.pointAt("Acknowledge")
 	b.fill("text", "crew sent\r")
@@ -79,7 +79,7 @@ func TestNoTextOfANoteIsLost(t *testing.T) {
 	c.Decide(apitest.Lines(0, 48), nil)
 	c.Track()
 	b := newBrowser(t)
-	b.open(c.Replicas[0].Address, c.Token(identity.Operator))
+	b.open(c.Replicas[0].Address, c.Token(principal.Operator))
 	b.visit("incident?id=1")
 	b.fill("text", "back\rdown\rba")
 	close(answer)
@@ -107,7 +107,7 @@ func TestAChangeThatFailsAfterItsPageWasLeftSaysSo(t *testing.T) {
 	c.Decide(apitest.Lines(0, 48), nil)
 	c.Track()
 	b := newBrowser(t)
-	b.open(c.Replicas[0].Address, c.Token(identity.Operator))
+	b.open(c.Replicas[0].Address, c.Token(principal.Operator))
 	b.visit("incident?id=1")
 	b.fill("text", "crew sent\r")
 	b.visit("silences?node=node-0")
@@ -152,7 +152,7 @@ func TestAPageThatIsMinutesOldAcknowledgesNothing(t *testing.T) {
 }
 
 func TestTheListOfWindowsCountsLateAlerts(t *testing.T) {
-	c, b := withIncidents(t, identity.Reader)
+	c, b := withIncidents(t, principal.Reader)
 	window := c.Head().Last + 1
 	c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{801}, 1), &state.AppendRecord{Window: window}, state.NewLate(window, apitest.Alerts([]uint32{801}), true, true))
 	b.visit("windows")
@@ -160,7 +160,7 @@ func TestTheListOfWindowsCountsLateAlerts(t *testing.T) {
 }
 
 func TestPastSilencesShowBehindManyInForceAndAreLabelledTruly(t *testing.T) {
-	c, b := withIncidents(t, identity.Reader)
+	c, b := withIncidents(t, principal.Reader)
 	silence(c, "called off", incident.Place{Port: "port-1"}, 48*time.Hour)
 	c.Commit(&state.LiftSilence{ID: 1, Stamp: incident.Stamp{By: "cy", At: c.Now()}})
 	for n := range 52 {
@@ -172,7 +172,7 @@ func TestPastSilencesShowBehindManyInForceAndAreLabelledTruly(t *testing.T) {
 }
 
 func TestEarlierKeepsALinesPeriod(t *testing.T) {
-	c, b := withIncidents(t, identity.Reader)
+	c, b := withIncidents(t, principal.Reader)
 	for range 35 {
 		c.Decide([]uint32{700}, nil)
 		c.Decide(nil, nil)
@@ -191,7 +191,7 @@ func TestTheBannerLinksFirstToAnAggregatorThatAnswers(t *testing.T) {
 	c.Commit(members)
 	c.Decide(nil, nil)
 	b := newBrowser(t)
-	b.open(c.Replicas[0].Address, c.Token(identity.Reader))
+	b.open(c.Replicas[0].Address, c.Token(principal.Reader))
 	b.sees("live")
 	c.Replicas[0].Kill()
 	c.Replicas[1].Kill()
@@ -201,7 +201,7 @@ func TestTheBannerLinksFirstToAnAggregatorThatAnswers(t *testing.T) {
 }
 
 func TestAFilterThatIsNotValidLeavesThePageUsable(t *testing.T) {
-	_, b := withIncidents(t, identity.Reader)
+	_, b := withIncidents(t, principal.Reader)
 	b.visit("windows?before=20277-01-05T12:00")
 	b.until(`document.querySelector("[name=before]")?.checkVisibility() && document.querySelector("form").innerText.includes("year")`)
 	b.visit("incidents?state=open")
@@ -211,7 +211,7 @@ func TestAFilterThatIsNotValidLeavesThePageUsable(t *testing.T) {
 }
 
 func TestTheSilenceOfferedForAPortWithNoNodeIsForNoOtherPort(t *testing.T) {
-	c, b := withIncidents(t, identity.Operator)
+	c, b := withIncidents(t, principal.Operator)
 	list := "line,region,node,port\n"
 	for line := range c.Head().Current.Inventory.Len() {
 		list += fmt.Sprintf("line-%d,region-0,%s,port-%d\n", line, []string{"", "harbour"}[min(1, line/48)], max(0, line/48-1))

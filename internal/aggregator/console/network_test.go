@@ -12,8 +12,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -26,7 +26,7 @@ func (b browser) row(at int, name, counts string) {
 func TestTheNetworkLeadsFromRegionsToAPortsIncidentsAtAnyWidth(t *testing.T) {
 	c := longNames(t)
 	c.Decide(slices.Concat(apitest.Lines(0, 240), []uint32{900}), apitest.Lines(240, 260))
-	must.Get(c.Client(identity.Operator).AddSilence(t.Context(), client.SilenceRequest{Place: client.Place{Node: "olt-0"}, Seconds: 3600, Reason: "card swap"}))
+	must.Get(c.Client(principal.Operator).AddSilence(t.Context(), client.SilenceRequest{Place: client.Place{Node: "olt-0"}, Seconds: 3600, Reason: "card swap"}))
 	b := showing(t, c, "1")
 	for _, width := range []int64{1280, 360} {
 		b.do(chromedp.EmulateViewport(width, 700))
@@ -61,7 +61,7 @@ func TestAnIncidentShowsItsSharedLabelAsText(t *testing.T) {
 	for line := range 200 {
 		fmt.Fprintf(&file, "line-%d,olt-1,p%d,<b>%s%d</b>\n", line, line/16, strings.Repeat("duct", 15), line/40)
 	}
-	c := apitest.New(t, apitest.Options{Inventory: must.Get(placement.ReadInventory(strings.NewReader(file.String()), nil))})
+	c := apitest.New(t, apitest.Options{Inventory: must.Get(topology.ReadInventory(strings.NewReader(file.String()), nil))})
 	c.Decide(apitest.Lines(0, 40), nil)
 	b := showing(t, c, "1")
 	for _, width := range []int64{1280, 360} {
@@ -82,7 +82,7 @@ func TestALaterPageOfTheNetworkFollowsTheWindows(t *testing.T) {
 	for line := range 250 {
 		fmt.Fprintf(&file, "line-%d,north,olt-%d\n", line, line)
 	}
-	c := apitest.New(t, apitest.Options{Inventory: must.Get(placement.ReadInventory(strings.NewReader(file.String()), nil))})
+	c := apitest.New(t, apitest.Options{Inventory: must.Get(topology.ReadInventory(strings.NewReader(file.String()), nil))})
 	c.Decide([]uint32{0}, nil)
 	b := showing(t, c, "1")
 	b.visit("network?region=north")

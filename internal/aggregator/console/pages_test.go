@@ -11,13 +11,13 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // withIncidents has a cut port as incident 1, and line-500 as incident 2.
-func withIncidents(t *testing.T, role identity.Role) (*apitest.Cluster, browser) {
+func withIncidents(t *testing.T, role principal.Role) (*apitest.Cluster, browser) {
 	c := apitest.New(t, apitest.Options{})
 	c.Decide(apitest.Lines(0, 48), nil)
 	c.Decide(append(apitest.Lines(0, 48), 500), nil)
@@ -29,14 +29,14 @@ func withIncidents(t *testing.T, role identity.Role) (*apitest.Cluster, browser)
 }
 
 func TestSigningInAndOut(t *testing.T) {
-	c, b := withIncidents(t, identity.Reader)
+	c, b := withIncidents(t, principal.Reader)
 	b.until(`!location.href.includes("token")`)
 	b.activate("Sign out")
 	b.fill("token", "qv1.reader.YW5h.wrong\r")
 	b.sees("not issued by this cluster")
 	b.picture("sign-in")
 	b.until(`(document.querySelector("input").value = "", true)`)
-	b.fill("token", c.Token(identity.Reader)+"\r")
+	b.fill("token", c.Token(principal.Reader)+"\r")
 	b.sees("ana", "reader", "48 lines faulty")
 
 	b.activate("48 lines faulty")
@@ -48,12 +48,12 @@ func TestSigningInAndOut(t *testing.T) {
 	b.visit("suspects")
 	b.sees("Only operators")
 
-	c.Commit(&state.Revoke{Role: identity.Reader, Name: "ana"})
+	c.Commit(&state.Revoke{Role: principal.Reader, Name: "ana"})
 	b.sees("is revoked", "Sign in")
 }
 
 func TestAnIncidentIsHandledByKeyboard(t *testing.T) {
-	c, b := withIncidents(t, identity.Operator)
+	c, b := withIncidents(t, principal.Operator)
 	b.press("jj") // The critical incident comes first, though it is older.
 	c.Decide(append(apitest.Lines(0, 48), 500, 900), nil)
 	c.Track()
@@ -79,7 +79,7 @@ func TestAnIncidentIsHandledByKeyboard(t *testing.T) {
 }
 
 func TestAnIncidentListsTheLinesThatAreStillAffected(t *testing.T) {
-	c, b := withIncidents(t, identity.Operator)
+	c, b := withIncidents(t, principal.Operator)
 	for range 6 {
 		c.Decide(apitest.Lines(40, 43), nil)
 		c.Track()
@@ -98,7 +98,7 @@ func TestAnIncidentListsTheLinesThatAreStillAffected(t *testing.T) {
 }
 
 func TestQuarantineAsksBeforeItBlinds(t *testing.T) {
-	c, b := withIncidents(t, identity.Operator)
+	c, b := withIncidents(t, principal.Operator)
 	epoch := c.Head().Current
 	seats := epoch.Committees[0].Members
 	c.Commit(&state.Quarantine{Collectors: seats[:2]})
@@ -120,7 +120,7 @@ func TestQuarantineAsksBeforeItBlinds(t *testing.T) {
 }
 
 func TestStaleDataIsCalledStale(t *testing.T) {
-	c, b := withIncidents(t, identity.Reader)
+	c, b := withIncidents(t, principal.Reader)
 	c.Replicas[0].Set(apitest.CutOff)
 	b.sees("Stale.", "cannot reach a majority", c.Replicas[1].Address)
 	b.activate("48 lines faulty")
@@ -142,21 +142,21 @@ func TestStaleDataIsCalledStale(t *testing.T) {
 
 func TestInventoryTextStaysText(t *testing.T) {
 	names := []string{`<img src=x onerror="window.ran=1">`, `=HYPERLINK("x","y")`, `a/../b?c#d&e=%`, strings.Repeat("w", 200)}
-	lines := placement.NewBuilder(nil)
+	lines := topology.NewBuilder(nil)
 	for i, name := range names {
-		if _, err := lines.Add(name, placement.Place{Region: fmt.Sprint("@<b>", i)}); err != nil {
+		if _, err := lines.Add(name, topology.Place{Region: fmt.Sprint("@<b>", i)}); err != nil {
 			t.Fatal(err)
 		}
 	}
 	for i := range 200 {
-		_, _ = lines.Add(fmt.Sprint(i), placement.Place{})
+		_, _ = lines.Add(fmt.Sprint(i), topology.Place{})
 	}
 	c := apitest.New(t, apitest.Options{Inventory: lines.Build()})
 	window := c.Decide(apitest.Lines(0, 4), nil)
 	c.Track()
 	b := newBrowser(t)
 	b.phone()
-	b.open(c.Replicas[0].Address, c.Token(identity.Operator))
+	b.open(c.Replicas[0].Address, c.Token(principal.Operator))
 	harmless := func() {
 		b.until(`!window.ran && !document.querySelector("main img, main b") && document.documentElement.scrollWidth <= 375`)
 	}
@@ -181,13 +181,13 @@ func TestInventoryTextStaysText(t *testing.T) {
 
 func TestAStormKeepsThePageSmall(t *testing.T) {
 	const lines = 2_000_000
-	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 1})
+	c := apitest.New(t, apitest.Options{Inventory: topology.SyntheticInventory(lines), Replicas: 1})
 	c.Decide(nil, nil)
 	c.DecideAfter(time.Minute, nil, apitest.Lines(0, 3500))
 	storm := c.Decide(apitest.Lines(0, lines), nil)
 	c.Track()
 	b := newBrowser(t)
-	b.open(c.Replicas[0].Address, c.Token(identity.Reader))
+	b.open(c.Replicas[0].Address, c.Token(principal.Reader))
 	b.sees("2,000,000", "1 deferred")
 	for _, step := range []struct{ view, shows string }{
 		{"incident?id=2", "line-14"},

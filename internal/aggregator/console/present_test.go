@@ -8,15 +8,15 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // showing opens the console on an incident, once all windows are tracked.
 func showing(t *testing.T, c *apitest.Cluster, id string) browser {
 	c.Track()
 	b := newBrowser(t)
-	b.open(c.Replicas[0].Address, c.Token(identity.Operator))
+	b.open(c.Replicas[0].Address, c.Token(principal.Operator))
 	b.sees("live")
 	b.visit("incident?id=" + id)
 	b.sees("Evidence as it opened")

@@ -11,8 +11,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -23,7 +23,7 @@ func (b browser) choose(name, value string) {
 
 func TestAReportLeadsFromRegionsToLinesAndKeepsItsPeriodAtAnyWidth(t *testing.T) {
 	c := longNames(t)
-	must.Get(c.Client(identity.Operator).AddSilence(t.Context(), client.SilenceRequest{Place: client.Place{Node: "olt-0"}, Seconds: 3600, Reason: "card swap"}))
+	must.Get(c.Client(principal.Operator).AddSilence(t.Context(), client.SilenceRequest{Place: client.Place{Node: "olt-0"}, Seconds: 3600, Reason: "card swap"}))
 	for range 8 {
 		c.Decide(nil, apitest.Lines(240, 260))
 	}
@@ -50,10 +50,10 @@ func TestAReportLeadsFromRegionsToLinesAndKeepsItsPeriodAtAnyWidth(t *testing.T)
 }
 
 func TestAReportsNamesStayTextOnThePageAndInItsExport(t *testing.T) {
-	c := apitest.New(t, apitest.Options{Inventory: must.Get(placement.ReadInventory(strings.NewReader("line,node\n=1+1,<b>olt</b>\nL2,\n"), nil))})
+	c := apitest.New(t, apitest.Options{Inventory: must.Get(topology.ReadInventory(strings.NewReader("line,node\n=1+1,<b>olt</b>\nL2,\n"), nil))})
 	c.Decide([]uint32{0}, nil)
 	b := newBrowser(t)
-	b.open(c.Replicas[0].Address, c.Token(identity.Reader))
+	b.open(c.Replicas[0].Address, c.Token(principal.Reader))
 	b.activate("Report")
 	b.activate("(no region)")
 	b.sees("<b>olt</b>", "(no node)")

@@ -7,15 +7,15 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestAResponderActsUntilTheTokenExpires(t *testing.T) {
-	c, b := withIncidents(t, identity.Reader)
-	must.Get(c.Client(identity.Operator).Quarantine(t.Context(), client.QuarantineRequest{Collectors: []string{"collector-1"}}))
+	c, b := withIncidents(t, principal.Reader)
+	must.Get(c.Client(principal.Operator).Quarantine(t.Context(), client.QuarantineRequest{Collectors: []string{"collector-1"}}))
 	b.activate("Sign out")
-	b.fill("token", c.Tokens.Newest().IssueUntil(identity.Identity{Role: identity.Responder, Name: "<i>bo</i>"}, c.Now().Add(time.Hour))+"\r")
+	b.fill("token", c.Tokens.Newest().IssueUntil(principal.Identity{Role: principal.Responder, Name: "<i>bo</i>"}, c.Now().Add(time.Hour))+"\r")
 	b.sees("responder", "48 lines faulty")
 	b.activate("48 lines faulty")
 	b.activate("Acknowledge")

@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 func TestASetIsExportedWholeWithItsLateAlertsInEveryEncoding(t *testing.T) {
@@ -28,7 +28,7 @@ func TestASetIsExportedWholeWithItsLateAlertsInEveryEncoding(t *testing.T) {
 		"a bitmap":       {9600, func(int) bool { return random.IntN(2) == 0 }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(set.lines), Replicas: 1})
+			c := apitest.New(t, apitest.Options{Inventory: topology.SyntheticInventory(set.lines), Replicas: 1})
 			var alerts []wire.Alert
 			var want strings.Builder
 			want.WriteString("\ufeffline,e,late\r\n")
@@ -42,7 +42,7 @@ func TestASetIsExportedWholeWithItsLateAlertsInEveryEncoding(t *testing.T) {
 			c.Commit(state.NewDecide(apitest.First, 1, alerts, nil, []uint32{0}, 0), &state.AppendRecord{Window: apitest.First},
 				state.NewLate(apitest.First, apitest.Alerts([]uint32{0}), false, false))
 			b := newBrowser(t)
-			b.open(c.Replicas[0].Address, c.Token(identity.Reader))
+			b.open(c.Replicas[0].Address, c.Token(principal.Reader))
 			b.visit(fmt.Sprint("window?number=", apitest.First))
 			b.sees("Digest")
 			if got := b.export("Export alerts"); got != want.String() {

@@ -25,6 +25,8 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/aggregator/signon"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
@@ -91,7 +93,7 @@ func TestSigningOnInTheConsole(t *testing.T) {
 	// A true code that comes with another state opens nothing.
 	b.activate("Use single sign-on")
 	b.sees("Username")
-	begun := must.Get(c.Client(identity.Reader).BeginSignIn(t.Context(), strings.Repeat("a", 43)))
+	begun := must.Get(c.Client(principal.Reader).BeginSignIn(t.Context(), strings.Repeat("a", 43)))
 	b.do(chromedp.Navigate(begun.URL))
 	b.logIn("cy")
 	b.sees("This tab did not begin the sign-in")
@@ -122,7 +124,7 @@ func TestSigningOnInTheConsole(t *testing.T) {
 		t.Fatal("no tab opened")
 	}
 	b.sees("cy@example.com", "as aggregator 2 sees it", "bo@example.com acknowledged incident 1")
-	must.Do(c.Client(identity.Operator).EndSessions(t.Context(), client.SessionsEnd{Name: "cy@example.com"}))
+	must.Do(c.Client(principal.Operator).EndSessions(t.Context(), client.SessionsEnd{Name: "cy@example.com"}))
 	b.sees("The session has ended", "Sign in")
 }
 
@@ -136,14 +138,14 @@ func TestARealProviderEndsTheSessionOfSomebodyWhoLeftTheGroup(t *testing.T) {
 		return must.Get(signon.Load(settings))
 	}})
 	c.Decide(nil, nil)
-	stranger, verifier, b := c.Client(identity.Reader), oauth2.GenerateVerifier(), newBrowser(t)
+	stranger, verifier, b := c.Client(principal.Reader), oauth2.GenerateVerifier(), newBrowser(t)
 	begun := must.Get(stranger.BeginSignIn(t.Context(), oauth2.S256ChallengeFromVerifier(verifier)))
 	b.do(chromedp.Navigate(begun.URL))
 	b.logIn("cy")
 	b.sees("Finish in your terminal")
 	pasted := must.Get(url.ParseQuery(b.text(`document.querySelector("[name=code]").value`)))
 	session := must.Get(stranger.SignIn(t.Context(), client.SignIn{Console: begun.Console, Code: pasted.Get("code"), State: pasted.Get("state"), Verifier: verifier}))
-	access := must.Get(folder.LoadClient(c.Dir, identity.Reader))
+	access := must.Get(folder.LoadClient(c.Dir, principal.Reader))
 	cy := must.Get(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: session.Token}))
 	defer cy.Close()
 	for i, address := range access.Addresses { // Each uses the refresh token that the last one got.
@@ -212,7 +214,7 @@ func TestOneSignOnOutlivesTheLeaderAndTheProvider(t *testing.T) {
 	first, renewed := must.Get(identity.SelfSigned("first", ownName, "localhost")), must.Get(identity.SelfSigned("renewed", ownName))
 	must.Do(errors.Join(os.WriteFile(cert, first.Cert, 0o600), os.WriteFile(key, first.Key, 0o600)))
 	c := must.Get(cluster.Create(cluster.Config{
-		Options: folder.Options{Inventory: placement.SyntheticInventory(48), Collectors: placement.SyntheticCollectors(3), PerLine: 3, Aggregators: addresses},
+		Options: folder.Options{Inventory: topology.SyntheticInventory(48), Collectors: placement.SyntheticCollectors(3), PerLine: 3, Aggregators: addresses},
 		Flags: func(int) []string {
 			return []string{"--sign-on", settings, "--console-cert", cert, "--console-key", key}
 		},

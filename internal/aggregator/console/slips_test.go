@@ -12,9 +12,9 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // clickTwice clicks where a button is, and again there after a pause, as a slow double click or tap does.
@@ -39,7 +39,7 @@ func (b browser) both(name string) {
 }
 
 func TestTheWorstIncidentIsFirstAndShowsWhatIsLeftAndWhere(t *testing.T) {
-	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(96000), Replicas: 1})
+	c := apitest.New(t, apitest.Options{Inventory: topology.SyntheticInventory(96000), Replicas: 1})
 	faulty := apitest.Lines(0, 200)
 	for n := range uint32(27) {
 		c.Decide(faulty, nil)
@@ -53,7 +53,7 @@ func TestTheWorstIncidentIsFirstAndShowsWhatIsLeftAndWhere(t *testing.T) {
 	}
 	c.Track()
 	b := newBrowser(t)
-	b.open(c.Replicas[0].Address, c.Token(identity.Reader))
+	b.open(c.Replicas[0].Address, c.Token(principal.Reader))
 	b.until(`document.querySelector("tbody tr")?.innerText.includes("180 lines faulty in node region-0/node-0, down from 200")`)
 	b.both("worst")
 	b.phone()
@@ -62,7 +62,7 @@ func TestTheWorstIncidentIsFirstAndShowsWhatIsLeftAndWhere(t *testing.T) {
 }
 
 func TestAWindowListsItsBlindAndUndecidedLinesAndItsLateAlerts(t *testing.T) {
-	c, b := withIncidents(t, identity.Reader)
+	c, b := withIncidents(t, principal.Reader)
 	window := c.Head().Last + 1
 	c.Commit(state.NewDecide(window, 1, apitest.Alerts([]uint32{1}), []uint32{700}, []uint32{801, 802}, 3), &state.AppendRecord{Window: window})
 	b.visit(fmt.Sprint("window?number=", window))
@@ -88,7 +88,7 @@ func TestAWindowListsItsBlindAndUndecidedLinesAndItsLateAlerts(t *testing.T) {
 }
 
 func TestASecondLinesSearchStartsAfresh(t *testing.T) {
-	c, b := withIncidents(t, identity.Reader)
+	c, b := withIncidents(t, principal.Reader)
 	b.visit(fmt.Sprint("line?search=line-1&window=", c.Head().Last-1))
 	b.sees("Evidence in window")
 	b.until(`(document.querySelector("main input").value = "", true)`)
@@ -98,7 +98,7 @@ func TestASecondLinesSearchStartsAfresh(t *testing.T) {
 }
 
 func TestADoubleClickActsOnce(t *testing.T) {
-	c, b := withIncidents(t, identity.Operator)
+	c, b := withIncidents(t, principal.Operator)
 	c.Commit(&state.Quarantine{Collectors: []uint32{0, 1, 2}})
 	b.visit("suspects")
 	b.clickTwice("Release")
@@ -119,7 +119,7 @@ func TestADoubleClickActsOnce(t *testing.T) {
 }
 
 func TestSilencesInForceComeFirstAndALiftedOneShowsItsEnd(t *testing.T) {
-	c, b := withIncidents(t, identity.Operator)
+	c, b := withIncidents(t, principal.Operator)
 	now := c.Now()
 	add := func(reason string, length time.Duration) {
 		c.Commit(&state.AddSilence{Silence: incident.Silence{Reason: reason, From: now, Until: now.Add(length), Created: incident.Stamp{By: "bo", At: now}}})
@@ -151,7 +151,7 @@ func TestASlowPageSaysThatItIsLoadingAndHoldsUpNoOther(t *testing.T) {
 	defer close(answer)
 	c.Decide(nil, nil)
 	b := newBrowser(t)
-	b.open(c.Replicas[0].Address, c.Token(identity.Operator))
+	b.open(c.Replicas[0].Address, c.Token(principal.Operator))
 	b.sees("live")
 	b.visit("suspects")
 	b.until(`document.querySelector("#pulse").textContent === "loading" && document.querySelector("main").innerText.includes("Loading…")`)
@@ -162,7 +162,7 @@ func TestASlowPageSaysThatItIsLoadingAndHoldsUpNoOther(t *testing.T) {
 }
 
 func TestAReasonIsShownAsText(t *testing.T) {
-	_, b := withIncidents(t, identity.Reader)
+	_, b := withIncidents(t, principal.Reader)
 	for view, heading := range map[string]string{"incidents": "Export CSV", "incident?id=1": "Evidence as it opened", "line?search=line-500": "Its latest incidents"} {
 		b.visit(view)
 		b.sees(heading, "=<b>rx</b>_dbm -31.2, expected -19.4")

@@ -12,9 +12,9 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -24,7 +24,7 @@ func withDeadPort(t *testing.T) (*apitest.Cluster, browser) {
 	for line := range 640 {
 		file += fmt.Sprintf("L%d,olt-1,port-%d,198.18.%d.%d,Firm %d Ltd\n", line, line/16, line/16, line%16+1, line)
 	}
-	c := apitest.New(t, apitest.Options{Inventory: must.Get(placement.ReadInventory(strings.NewReader(file), nil))})
+	c := apitest.New(t, apitest.Options{Inventory: must.Get(topology.ReadInventory(strings.NewReader(file), nil))})
 	c.Decide(apitest.Lines(192, 208), nil)
 	return c, showing(t, c, "1")
 }
@@ -58,7 +58,7 @@ func TestALineIsFoundByItsAddressLabelOrPort(t *testing.T) {
 
 func TestSilencesAreShownTruly(t *testing.T) {
 	c, b := withDeadPort(t)
-	operator, tomorrow := c.Client(identity.Operator), time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
+	operator, tomorrow := c.Client(principal.Operator), time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
 	must.Get(operator.AddSilence(t.Context(), client.SilenceRequest{Place: client.Place{Node: "olt-1"}, Seconds: 3600, Reason: "now"}))
 	planned := must.Get(operator.AddSilence(t.Context(), client.SilenceRequest{Place: client.Place{Port: "port-7"}, From: tomorrow, Seconds: 3600, Reason: "card swap"}))
 	b.visit("incidents")

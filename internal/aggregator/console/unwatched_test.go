@@ -6,13 +6,13 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestARetiredLinesGraphShadesTheTimeInWhichItWasNotWatched(t *testing.T) {
 	c, b := withDeadPort(t)
-	must.Get(c.Client(identity.Operator).EditInventory(t.Context(), client.InventoryEdit{Retire: []string{"L7"}}))
+	must.Get(c.Client(principal.Operator).EditInventory(t.Context(), client.InventoryEdit{Retire: []string{"L7"}}))
 	for range 15 {
 		c.Decide(nil, nil)
 	}

@@ -12,17 +12,17 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // longNames has ten nodes of 96 lines. Three fail in one incident, and a lone line in another, which is taken.
 func longNames(t *testing.T) *apitest.Cluster {
-	builder := placement.NewBuilder(nil)
+	builder := topology.NewBuilder(nil)
 	for line := range 960 {
-		must.Get(builder.Add(fmt.Sprint("line-", line), placement.Place{
+		must.Get(builder.Add(fmt.Sprint("line-", line), topology.Place{
 			Region: []string{"north", "Nordrhein-Westfalen-Sued-und-Umgebung"}[line/480], Node: fmt.Sprint("olt-", line/96, strings.Repeat("-long", line/480*8)), Port: fmt.Sprint("p", line%96/16),
 		}))
 	}
@@ -77,7 +77,7 @@ func TestLastNightsAlertStillHasItsReason(t *testing.T) {
 		c.Decide(nil, nil)
 	}
 	b := newBrowser(t)
-	b.open(c.Replicas[0].Address, c.Token(identity.Reader))
+	b.open(c.Replicas[0].Address, c.Token(principal.Reader))
 	b.visit("line?search=line-7&span=24h")
 	b.sees("Why it alerted at", apitest.Reason.String(), "reports are no longer held")
 	b.picture("kept-reason")

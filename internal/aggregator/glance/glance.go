@@ -9,7 +9,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -24,7 +24,7 @@ type Area struct {
 }
 
 // Survey returns the network in a window, given its own inventory and its late alerts.
-func Survey(inventory *placement.Inventory, record *wire.Record, late []wire.Alert, silences []incident.Silence, labels *facts.Table) *Area {
+func Survey(inventory *topology.Inventory, record *wire.Record, late []wire.Alert, silences []incident.Silence, labels *facts.Table) *Area {
 	network, ports := layOut(inventory)
 	port := func(line uint32) *Area { return &ports[inventory.PlaceIndex(line)] }
 	for _, alert := range record.Alerts {
@@ -58,7 +58,7 @@ func Survey(inventory *placement.Inventory, record *wire.Record, late []wire.Ale
 }
 
 // layOut returns the network with no trouble in it, and its ports in the order of the inventory's places.
-func layOut(inventory *placement.Inventory) (network *Area, ports []Area) {
+func layOut(inventory *topology.Inventory) (network *Area, ports []Area) {
 	network, ports = new(Area), make([]Area, 0, inventory.PlaceCount())
 	type key struct {
 		parent *Area
@@ -74,7 +74,7 @@ func layOut(inventory *placement.Inventory) (network *Area, ports []Area) {
 		return known[k]
 	}
 	var node *Area
-	var last placement.Place
+	var last topology.Place
 	for place, lines := range inventory.Places() {
 		if ports = append(ports, Area{Name: cmp.Or(place.Port, incident.Unnamed), Lines: lines}); lines == 0 {
 			continue

@@ -11,7 +11,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/glance"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -31,11 +31,11 @@ func TestASurveyAgreesWithACountOfEveryLine(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		name := func(others ...string) string { return append(others, "", "a", "b")[random.IntN(3+len(others))] }
-		var inventory *placement.Inventory
+		var inventory *topology.Inventory
 		for range 2 { // The second retires some lines, and moves most.
-			builder := placement.NewBuilder(inventory)
+			builder := topology.NewBuilder(inventory)
 			for _, line := range random.Perm(60)[:40] {
-				must.Get(builder.Add(fmt.Sprint(line), placement.Place{Region: name(), Node: name(), Port: name()}))
+				must.Get(builder.Add(fmt.Sprint(line), topology.Place{Region: name(), Node: name(), Port: name()}))
 			}
 			inventory = builder.Build()
 		}
@@ -76,7 +76,7 @@ func TestASurveyAgreesWithACountOfEveryLine(t *testing.T) {
 }
 
 func BenchmarkSurvey(b *testing.B) {
-	inventory := placement.SyntheticInventory(*lines)
+	inventory := topology.SyntheticInventory(*lines)
 	silences := make([]incident.Silence, 100)
 	for n := range silences {
 		silences[n].Place.Node = fmt.Sprint("node-", n)

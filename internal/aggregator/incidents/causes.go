@@ -69,6 +69,33 @@ func (p *pass) askCauses(ctx context.Context) incident.AskCauses {
 	}
 }
 
+// askPolls asks collectors. A line whose answer does not come in time is not watched.
+func (p *pass) askPolls(ctx context.Context) incident.AskPolls {
+	if p.Poll == nil {
+		return nil
+	}
+	return func(lines lineset.Set) map[uint32]time.Duration {
+		if p.Store.Head().Latest-p.tracker.Last() > incident.Memory { // As for causes.
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, longestHold)
+		defer cancel()
+		var mu sync.Mutex
+		var asking sync.WaitGroup
+		polls := map[uint32]time.Duration{}
+		for line := range lines.All() {
+			asking.Go(func() {
+				poll := p.Poll(ctx, line)
+				mu.Lock()
+				defer mu.Unlock()
+				polls[line] = poll
+			})
+		}
+		asking.Wait()
+		return polls
+	}
+}
+
 // askWereOff asks collectors. A line whose answer does not come in time had its power.
 func (p *pass) askWereOff(ctx context.Context) incident.AskWereOff {
 	if p.WasOff == nil {

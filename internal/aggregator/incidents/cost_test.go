@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -42,8 +43,8 @@ func BenchmarkCost(b *testing.B) {
 	ordinary := func() *state.Decide { return m.decide(broken, off, some(0.00001)...) }
 	allBlind := func() *state.Decide { return m.decide(nil, all) }
 	var flapping []uint32
-	for n := range 20 * placement.LinesPerPort {
-		flapping = append(flapping, all[n/placement.LinesPerPort*(lines/20/placement.LinesPerPort*placement.LinesPerPort)+n%placement.LinesPerPort])
+	for n := range 20 * topology.LinesPerPort {
+		flapping = append(flapping, all[n/topology.LinesPerPort*(lines/20/topology.LinesPerPort*topology.LinesPerPort)+n%topology.LinesPerPort])
 	}
 	flapping = slices.Compact(slices.Sorted(slices.Values(append(flapping, broken...))))
 	fmt.Println("windows                   mean    worst  to apply  garbage     held | takeover  garbage")

@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/unwind"
 )
@@ -44,10 +45,14 @@ type Runner struct {
 	Reasons func(ctx context.Context, window int64, line uint32) []wire.Reason
 	// Cause, if set, returns what a majority of them give as the cause and the reason of its alert in a window just decided.
 	Cause func(ctx context.Context, window int64, line uint32) (wire.Cause, wire.Reason)
+	// Poll, if set, returns the time between its polls if a majority of them watch it now, or else 0.
+	Poll func(ctx context.Context, line uint32) time.Duration
 	// WasOff, if set, reports whether a majority of them say that it had lost its power by an earlier window.
 	WasOff func(ctx context.Context, window int64, line uint32) bool
 	// WhyPlace, if set, returns what a majority of them give as the reason why its port or node alerted as a whole.
-	WhyPlace func(ctx context.Context, window int64, line uint32, level placement.Level) wire.Reason
+	WhyPlace func(ctx context.Context, window int64, line uint32, level topology.Level) wire.Reason
+	// Repaired, if set, reports whether a majority of them vouch that its port or node is well again, after a ticket of some window.
+	Repaired func(ctx context.Context, onset int64, line uint32, level topology.Level) bool
 	// WhyBlind, if set, returns what they give as the reason why a line has no verdict now. It gives up within a second.
 	WhyBlind func(ctx context.Context, line uint32) wire.Reason
 	// Holds is told which pages should wait for their reasons.
@@ -67,7 +72,7 @@ func (r *Runner) Run(ctx context.Context) error {
 	defer unwind.Wait(&fetches)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	p := pass{Runner: r, fetches: &fetches, waits: map[string]wait{}}
+	p := pass{Runner: r, fetches: &fetches, waits: map[string]wait{}, repairs: repairs{answers: map[incident.Repair]repairAnswer{}}}
 	return p.follow(ctx)
 }
 
@@ -102,11 +107,13 @@ type pass struct {
 	late      []state.LateNews // the news since, as far as it was read
 	work      time.Duration    // on the windows since
 	abandoned int              // the last windows taken that were missed
+	heldSince int64            // the window in which late alerts began to wait for a live one, or 0
 	outage    int64            // as in incident.Window
 	survey    chan answered    // nil unless one is under way
 	waits     map[string]wait  // by region
 	policy    string           // the text of the Tracker's rules
 	heard     heard
+	repairs   repairs
 	damaged   bool // it has waited in vain for a sound voter to take over
 }
 
@@ -196,6 +203,9 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 	if p.outage, err = p.lastLongOutage(); p.withoutDamaged(ctx, err) != nil {
 		return err
 	}
+	if head.LateSeq > p.lateSeq { // They have waited under another leader. If each began afresh, they could wait for good.
+		p.heldSince = head.Last - liveWait
+	}
 	p.tracker.Restore(tracking.Next, tracking.Saved, tracking.Usual, head.Current.Inventory)
 	return nil
 }
@@ -264,11 +274,11 @@ func (p *pass) step(ctx context.Context, window int64) error {
 		return p.withoutDamaged(ctx, err)
 	}
 	read := time.Since(began)
-	w.Outage, w.Causes, w.WereOff = p.outage, p.askCauses(ctx), p.askWereOff(ctx)
+	w.Outage, w.Causes, w.Polls, w.WereOff = p.outage, p.askCauses(ctx), p.askPolls(ctx), p.askWereOff(ctx)
 	if err := p.endSharedOutages(ctx, w.Record); err != nil {
 		return err
 	}
-	w.Faulty = p.Store.Head().Faults.Has
+	w.Faulty, w.Repaired = p.Store.Head().Faults.Has, p.askRepaired(ctx, window)
 	w.Warming = func(lines lineset.Set) lineset.Set { return p.warming(ctx, lines) }
 	w.Paused = func(lines lineset.Set) lineset.Set {
 		return p.blindBecause(ctx, lines, func(_ uint32, why wire.Reason) bool { return why.Metric == wire.Paused })
@@ -301,7 +311,7 @@ func (p *pass) step(ctx context.Context, window int64) error {
 // count notes whether the Tracker's newest window was missed.
 func (p *pass) count(w incident.Window) {
 	if p.abandoned++; !incident.Missed(w.Summary) {
-		p.abandoned = 0
+		p.abandoned, p.heldSince = 0, 0
 	}
 	if p.abandoned >= incident.LongOutage {
 		p.outage = w.Window

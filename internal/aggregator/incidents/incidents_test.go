@@ -223,6 +223,7 @@ func TestAnAcknowledgementJustBeforeAnEscalationEndsWithIt(t *testing.T) {
 
 // Renewed goes by the words of titles, so it is checked against the log's own rule.
 func TestAHistoryShowsJustTheNewsThatWouldEndAnAcknowledgement(t *testing.T) {
+	lengthy.Test(t)
 	ended := 0
 	synctest.Test(t, func(t *testing.T) {
 		c := incidentstest.New(t)

@@ -64,11 +64,19 @@ func (p *pass) stepLate(ctx context.Context, head *state.Head) (stepped bool, er
 	return true, p.commit(ctx, seq, changes)
 }
 
+// liveWait is for how many windows a leader lets an outage's late alerts wait, however old they are when they come.
+const liveWait = 12
+
 // ready reports whether a window's late alerts can be tracked. After an outage they wait for
 // the first live window, which shows the faults that go on, unless that is long in coming.
 func (p *pass) ready(window int64) bool {
 	age := p.tracker.Last() - window
-	return age >= 0 && (p.abandoned == 0 || age >= incident.Memory)
+	if age < 0 || p.abandoned == 0 {
+		return age >= 0
+	}
+	now := p.schedule.At(p.Now())
+	p.heldSince = cmp.Or(p.heldSince, now)
+	return age >= incident.Memory && now-p.heldSince >= liveWait
 }
 
 // missed reports whether the cluster missed a window. One that has expired is too old to matter.

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
@@ -14,9 +14,9 @@ func (r *Runner) placeReason(ctx context.Context, i incident.Incident, window in
 	if r.WhyPlace == nil || i.Scope.Level == incident.LevelLine {
 		return wire.Reason{}
 	}
-	reason := r.WhyPlace(ctx, window, line, placement.Port)
+	reason := r.WhyPlace(ctx, window, line, topology.Port)
 	if !reason.Valid() && i.Scope.Level != incident.LevelPort {
-		reason = r.WhyPlace(ctx, window, line, placement.Node)
+		reason = r.WhyPlace(ctx, window, line, topology.Node)
 	}
 	return reason
 }

@@ -15,9 +15,9 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -43,7 +43,7 @@ func TestAnAssignmentIsEncodedWithinTheBudget(t *testing.T) {
 	in.Routes(mux)
 	request := httptest.NewRequest(http.MethodGet, "/v1/assignment", nil)
 	request.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{
-		Subject: pkix.Name{OrganizationalUnit: []string{string(identity.Collector)}, CommonName: epoch.Collectors[epoch.Committees[0].Members[0]].Name},
+		Subject: pkix.Name{OrganizationalUnit: []string{string(principal.Collector)}, CommonName: epoch.Collectors[epoch.Committees[0].Members[0]].Name},
 	}}}
 	answer := httptest.NewRecorder()
 	answer.Body = bytes.NewBuffer(make([]byte, 0, 16<<20))

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -13,10 +14,15 @@ import (
 // readyCheck is how soon collectors that were sent away hear that they can return.
 const readyCheck = 50 * time.Millisecond
 
+// reopenTime is about what it costs a machine to open a link again, and to take its reports.
+const reopenTime = 300 * time.Microsecond
+
 // sentAway has the links that have ended while their connections stay open: see wire.KindReopen.
 type sentAway struct {
 	mu    sync.Mutex
 	links []*link
+	// callers counts the goroutines that have yet to call some of them back.
+	callers atomic.Int32
 }
 
 func notServing() *wire.Refusal {
@@ -43,29 +49,77 @@ func (l *link) sendAway() {
 		l.away.mu.Lock()
 		defer l.away.mu.Unlock()
 		if l.away.links = append(l.away.links, l); len(l.away.links) == 1 {
+			l.away.callers.Add(1)
 			go l.callBack()
 		}
 	}()
 }
 
 // callBack waits until this aggregator takes reports again, and then tells those that it has sent away, if any are left.
+//
+// The first set needs only the links of the committees that prefer this aggregator. So those have the machine to themselves
+// at first, and a collector's reports go to the owner that would have had them anyway.
 func (in *Server) callBack() {
+	defer in.away.callers.Add(-1)
+	var due []*link
 	for waiting, reminded := true, time.Now(); waiting; {
-		time.Sleep(readyCheck)
+		time.Sleep(max(readyCheck, time.Duration(len(due))*reopenTime))
 		ready := in.Ready()
 		in.away.mu.Lock()
 		links := slices.DeleteFunc(in.away.links, func(l *link) bool { return l.closed.Load() })
-		if in.away.links, waiting = nil, !ready && len(links) > 0; waiting {
-			in.away.links = links
-		}
-		in.away.mu.Unlock()
+		due = nil
 		if ready {
-			sendEach(links, statusBatch, func(l *link) { l.write(wire.Frame(wire.KindReopen, nil)) })
-		} else if time.Since(reminded) >= wire.LinkTimeout/2 {
+			due, links = in.mostPreferring(links)
+		}
+		in.away.links, waiting = links, len(links) > 0
+		in.away.mu.Unlock()
+		tellAway(due, func(l *link) { l.write(wire.Frame(wire.KindReopen, nil)) })
+		if time.Since(reminded) >= wire.LinkTimeout/2 {
 			reminded = time.Now()
-			sendEach(slices.Clone(links), statusBatch, (*link).turnAway)
+			tellAway(slices.Clone(links), (*link).turnAway)
 		}
 	}
+}
+
+// tellAway is sendEach, but waits for no collector that does not read. That one could otherwise keep all others out until its write timed out.
+func tellAway(links []*link, tell func(*link)) {
+	if len(links) == 0 {
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		sendEach(links, statusBatch, tell)
+	}()
+	select {
+	case <-done:
+	case <-time.After(statusBatch + time.Duration(len(links))*reopenTime):
+	}
+}
+
+// TakesNewLinks is Ready, once those that were sent away have been called back. After an outage of all, most handshakes that
+// wait here are of collectors whose own owners are calling them back too. They would take the cores, and scatter reports.
+func (in *Server) TakesNewLinks() bool { return in.away.callers.Load() == 0 && in.Ready() }
+
+// mostPreferring splits off those of some links whose committees rank this aggregator highest.
+func (in *Server) mostPreferring(links []*link) (first, rest []*link) {
+	var byRank [wire.Owners][]*link
+	head := in.Head()
+	for _, l := range links {
+		rank := len(byRank) - 1
+		if committee, _, seated := head.Current.Seat(l.listedAs); seated {
+			if at := slices.Index(head.Owners(committee), in.Self); at >= 0 {
+				rank = min(rank, at)
+			}
+		}
+		byRank[rank] = append(byRank[rank], l)
+	}
+	for rank, some := range byRank {
+		if len(some) > 0 {
+			return some, slices.Concat(byRank[rank+1:]...)
+		}
+	}
+	return nil, nil
 }
 
 func (l *link) turnAway() { l.write(wire.Frame(wire.KindRefusal, notServing().Encode())) }

@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -41,10 +42,10 @@ func newBacklog(t *testing.T, reachable time.Time) *backlog {
 	b.first = b.schedule.At(time.Now())
 	b.rig = rig{t: t, replica: statetest.New(t, b.schedule, epoch, b.first), authority: must.Get(identity.NewAuthority("test"))}
 	b.replica.Must(t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: 1, Address: "only"}}})
-	b.me = identity.Identity{Role: identity.Collector, Name: epoch.Collectors[epoch.Committees[0].Members[0]].Name}
+	b.me = principal.Identity{Role: principal.Collector, Name: epoch.Collectors[epoch.Committees[0].Members[0]].Name}
 	b.own, b.reports = epoch.Inventory.Name(0), reports.New(b.replica.Head, time.Now)
 	in := New(Config{Reports: b.reports, Head: b.replica.Head, Now: time.Now, Ready: func() bool { return true }, Answered: func(int) {}})
-	server := b.credentials(identity.Identity{Role: identity.Aggregator, Name: "0"}).ServerTLS(wire.ReportProtocol)
+	server := b.credentials(principal.Identity{Role: principal.Aggregator, Name: "0"}).ServerTLS(wire.ReportProtocol)
 	link := uplink.New(uplink.Config{Credentials: b.credentials(b.me), Seeds: []string{"only"}, Dial: func(context.Context, string, string) (net.Conn, error) {
 		if time.Now().Before(reachable) {
 			return nil, errors.New("down")

@@ -11,10 +11,10 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -49,7 +49,7 @@ func TestDoubtedVerdictsStandOnlyIfTheCollectorsAddressesWereCurrent(t *testing.
 			near, far := net.Pipe()
 			defer near.Close()
 			var pushed atomic.Int32
-			go in.ServeLink(far, identity.Identity{Role: identity.Collector, Name: epoch.Collectors[0].Name})
+			go in.ServeLink(far, principal.Identity{Role: principal.Collector, Name: epoch.Collectors[0].Name})
 			go func() {
 				for kind, _, err := wire.ReadFrame(near, 1<<20); err == nil; kind, _, err = wire.ReadFrame(near, 1<<20) {
 					if kind == wire.KindComplete {

@@ -17,10 +17,10 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -66,7 +66,7 @@ func newHearer(t *testing.T, in *Server, collector uint32) hearer {
 	near, far := net.Pipe()
 	h := hearer{near, make(chan any, 100)}
 	t.Cleanup(func() { near.Close() })
-	go in.ServeLink(far, identity.Identity{Role: identity.Collector, Name: in.Head().Current.Collectors[collector].Name})
+	go in.ServeLink(far, principal.Identity{Role: principal.Collector, Name: in.Head().Current.Collectors[collector].Name})
 	go func() {
 		for {
 			switch kind, body, err := wire.ReadFrame(near, 1<<20); {
@@ -199,7 +199,7 @@ func readdress(t *testing.T, ping wire.Kind) (sent, allocated int64) {
 		for _, collector := range in.Head().Current.Collectors {
 			near, far := net.Pipe()
 			links = append(links, near)
-			go in.ServeLink(far, identity.Identity{Role: identity.Collector, Name: collector.Name})
+			go in.ServeLink(far, principal.Identity{Role: principal.Collector, Name: collector.Name})
 			go func() {
 				size, _ := io.Copy(io.Discard, near) // It ends when the link is closed.
 				received <- size

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/listener"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
@@ -68,7 +69,7 @@ func (in *Server) route(handle func(http.ResponseWriter, *http.Request, caller) 
 		if !certified {
 			return wire.Refuse(0, http.StatusUnauthorized, "present a collector's certificate")
 		}
-		if who.Role != identity.Collector {
+		if who.Role != principal.Collector {
 			return wire.Refuse(0, http.StatusForbidden, "this is for collectors' certificates only")
 		}
 		c, refusal := in.recognise(who)

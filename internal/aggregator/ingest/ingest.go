@@ -34,9 +34,9 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/census"
 	"github.com/quorvet/quorvet/internal/aggregator/listener"
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // A collector's requests are metered in sixteenths of its largest report. A
@@ -50,6 +50,8 @@ const (
 
 // Config joins an ingest server to its aggregator.
 type Config struct {
+	// Self is the aggregator's id.
+	Self    uint64
 	Reports *reports.Store
 	Head    func() *state.Head
 	Now     func() time.Time
@@ -165,7 +167,7 @@ type caller struct {
 	retired bool
 }
 
-func (in *Server) recognise(who identity.Identity) (caller, *wire.Refusal) {
+func (in *Server) recognise(who principal.Identity) (caller, *wire.Refusal) {
 	if !in.Ready() {
 		return caller{}, notServing()
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -36,7 +37,7 @@ type rig struct {
 	authority *identity.Authority
 	address   string
 	// me sits in seat 0 of committee 0, and own and foreign are a line of that committee and of another.
-	me           identity.Identity
+	me           principal.Identity
 	own, foreign string
 }
 
@@ -44,7 +45,7 @@ func newRig(t *testing.T) *rig {
 	schedule := wire.Schedule{Window: 10 * time.Second}
 	epoch := must.Get(placement.Synthetic(8000, 6, 3, placement.Key{}))
 	r := &rig{t: t, replica: statetest.New(t, schedule, epoch, window-80), authority: must.Get(identity.NewAuthority("test"))}
-	r.me = identity.Identity{Role: identity.Collector, Name: epoch.Collectors[epoch.Committees[0].Members[0]].Name}
+	r.me = principal.Identity{Role: principal.Collector, Name: epoch.Collectors[epoch.Committees[0].Members[0]].Name}
 	r.own, r.foreign = epoch.Inventory.Name(epoch.Committees[0].Lines[0]), epoch.Inventory.Name(epoch.Committees[1].Lines[0])
 	now := func() time.Time { return schedule.Close(window) }
 	r.reports = reports.New(r.replica.Head, now)
@@ -56,21 +57,21 @@ func newRig(t *testing.T) *rig {
 	go (&http.Server{Handler: mux, ConnContext: listener.WithConn}).Serve(web) //nolint:errcheck // It ends by Close.
 	t.Cleanup(func() { web.Close() })
 	go listener.Serve(t.Context(), socket, listener.Config{
-		Credentials: r.credentials(identity.Identity{Role: identity.Aggregator, Name: "0"}), Window: time.Millisecond,
+		Credentials: r.credentials(principal.Identity{Role: principal.Aggregator, Name: "0"}), Window: time.Millisecond,
 		Refused: func(string) {}, Logger: slog.New(slog.DiscardHandler),
 		Routes: []listener.Route{
 			{Protocol: "http/1.1", Serve: web.Admit},
-			{Protocol: wire.ReportProtocol, Role: identity.Collector, Serve: in.ServeLink, Resume: true},
+			{Protocol: wire.ReportProtocol, Role: principal.Collector, Serve: in.ServeLink, Resume: true},
 		},
 	})
 	return r
 }
 
-func (r *rig) credentials(who identity.Identity) *identity.Credentials {
+func (r *rig) credentials(who principal.Identity) *identity.Credentials {
 	return must.Get(identity.New(must.Get(r.authority.Issue(who, time.Hour)), r.authority.Cert))
 }
 
-func (r *rig) request(who identity.Identity, method, path, body string) (int, string) {
+func (r *rig) request(who principal.Identity, method, path, body string) (int, string) {
 	transport := &http.Transport{TLSClientConfig: r.credentials(who).ClientTLS("")}
 	defer transport.CloseIdleConnections()
 	response, err := transport.RoundTrip(must.Get(http.NewRequest(method, "https://"+r.address+path, strings.NewReader(body))))
@@ -154,7 +155,7 @@ func TestOnlyEnrolledCollectorsGetAnAssignment(t *testing.T) {
 		t.Fatalf("got %.200s", answer)
 	}
 	r.replica.Must(t, &state.Revoke{Role: r.me.Role, Name: r.me.Name})
-	for _, who := range []identity.Identity{r.me, {Role: identity.Collector, Name: "stranger"}, {Role: identity.Aggregator, Name: "collector-1"}} {
+	for _, who := range []principal.Identity{r.me, {Role: principal.Collector, Name: "stranger"}, {Role: principal.Aggregator, Name: "collector-1"}} {
 		if code, _ := r.request(who, http.MethodGet, "/v1/assignment", ""); code != http.StatusForbidden {
 			t.Errorf("%v: got %d", who, code)
 		}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/fdr"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -57,7 +57,7 @@ func (in *Server) jsonLimit(c caller) (limit int, _ *wire.Refusal) {
 			}
 		}
 		retired := max(0, c.head.LongestFolded(committee)-len(active.Committees[committee].Lines))
-		limit = max(limit, size+retired*(jsonPerLine+placement.MaxNameLength))
+		limit = max(limit, size+retired*(jsonPerLine+topology.MaxNameLength))
 	}
 	return limit + jsonOverhead + whyRoom(c.mostLines()), nil
 }

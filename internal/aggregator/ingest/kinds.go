@@ -42,7 +42,6 @@ var frameKinds = map[wire.Kind]handling{
 	wire.KindGraph:        {},
 	wire.KindConfig:       {},
 	wire.KindAbout:        {},
-	wire.KindHandover:     {},
 	wire.KindAnchors:      {serve: (*link).takeAnchors, cost: questionCost, awaited: (*link).awaitsAnchors},
 	wire.KindWhy:          {serve: (*link).answerWhy, cost: requestCost, awaited: (*link).awaitsWhy},
 }

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -36,7 +36,7 @@ func (l heldLink) Background(most time.Duration, work func()) bool {
 
 func TestEveryKindOfFrameIsPaidForBeforeItIsDecoded(t *testing.T) {
 	// These are binary, and no dearer than the bytes that the listener charges for. Think before adding one.
-	cheap := []wire.Kind{wire.KindReport, wire.KindCopy, wire.KindPulled, wire.KindLeavers, wire.KindDoubts, wire.KindWarmupReport, wire.KindFetch, wire.KindPing, wire.KindSparePing, wire.KindTip, wire.KindHandover, wire.KindGraph, wire.KindAbout, wire.KindConfig}
+	cheap := []wire.Kind{wire.KindReport, wire.KindCopy, wire.KindPulled, wire.KindLeavers, wire.KindDoubts, wire.KindWarmupReport, wire.KindFetch, wire.KindPing, wire.KindSparePing, wire.KindTip, wire.KindGraph, wire.KindAbout, wire.KindConfig}
 	synctest.Test(t, func(t *testing.T) {
 		in, who := bare(t)
 		for k := range 256 {
@@ -122,7 +122,7 @@ func (echo) Question(*state.Head, uint32) *wire.Anchors { return nil }
 
 func (echo) Take(_ *state.Head, _ uint32, message wire.Anchors) *wire.Anchors { return &message }
 
-func TestAQuestionFromAnEarlierReleaseLeavesItsLinkOpen(t *testing.T) {
+func TestAQuestionAboutAnchorsIsAnsweredOnItsLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		in, who := bare(t)
 		in.Anchors = echo{}
@@ -130,7 +130,6 @@ func TestAQuestionFromAnEarlierReleaseLeavesItsLinkOpen(t *testing.T) {
 		defer near.Close()
 		go in.ServeLink(far, who)
 		_, _, _ = wire.ReadFrame(near, 1<<10)
-		must.Get(near.Write(wire.Frame(wire.KindHandover, []byte(`{"revision":1,"epoch":1,"asked":[3]}`))))
 		must.Get(near.Write(wire.Anchors{Asked: []uint32{3}}.Frame()))
 		if kind, body, err := wire.ReadFrame(near, 1<<10); kind != wire.KindAnchors {
 			t.Errorf("kind %d: %s, %v", kind, body, err)
@@ -141,7 +140,7 @@ func TestAQuestionFromAnEarlierReleaseLeavesItsLinkOpen(t *testing.T) {
 func TestARefusedRequestCannotHoldItsConnectionByWithholdingItsBody(t *testing.T) {
 	lengthy.Test(t)
 	r := newRig(t)
-	config := r.credentials(identity.Identity{Role: identity.Collector, Name: "not enrolled"}).ClientTLS("")
+	config := r.credentials(principal.Identity{Role: principal.Collector, Name: "not enrolled"}).ClientTLS("")
 	conn := must.Get(tls.Dial("tcp", r.address, config))
 	defer conn.Close()
 	must.Do(conn.SetDeadline(time.Now().Add(time.Minute)))

@@ -11,15 +11,15 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // link is one collector's frame connection.
 type link struct {
 	*Server
 	conn net.Conn
-	who  identity.Identity
+	who  principal.Identity
 	// resume is serve, as a value that is made only once.
 	resume func()
 	// id and meter were looked up at this revision of the assignments.
@@ -34,6 +34,8 @@ type link struct {
 	// newest is the last window of which it has carried a report that is held, or that found no room or came too late.
 	newest atomic.Int64
 	pulls  pulls
+	// fetched is closed once the last fetch has been answered. It is nil before the first.
+	fetched chan struct{}
 	// leavers and doubts have come for the next report.
 	leavers wire.Leavers
 	doubts  []byte
@@ -57,7 +59,7 @@ type idler interface {
 }
 
 // ServeLink speaks wire.ReportProtocol with a collector until the connection ends, and closes it. It may return sooner.
-func (in *Server) ServeLink(conn net.Conn, who identity.Identity) {
+func (in *Server) ServeLink(conn net.Conn, who principal.Identity) {
 	l := &link{Server: in, conn: conn, who: who}
 	l.resume = l.serve
 	c, refusal := l.caller()
@@ -212,7 +214,7 @@ func (l *link) serveFrame() error {
 		acknowledge, l.doubts = false, body
 	case wire.KindWarmupReport:
 		err = l.takeWarmupReport(c, body)
-	case wire.KindAnchors, wire.KindHandover:
+	case wire.KindAnchors:
 		acknowledge, price = false, max(price, largest/4)
 		l.asked.unanswered.Store(0)
 	case wire.KindGraph:
@@ -246,14 +248,7 @@ func (l *link) serveFrame() error {
 		}
 	case wire.KindFetch:
 		l.seen(c)
-		err = l.patiently(c, func(c caller) error {
-			frame, err := l.assignments.answer(c, body)
-			if err == nil {
-				l.send(c.seatFrames())
-				l.send(frame)
-			}
-			return err
-		})
+		l.fetch(c, body)
 	}
 	if acknowledge {
 		l.statuses.owe(l)

@@ -16,10 +16,10 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/listener"
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -30,11 +30,11 @@ func TestMain(m *testing.M) {
 }
 
 // bare returns an ingest server with no listener before it, and one of its collectors.
-func bare(t *testing.T) (*Server, identity.Identity) {
+func bare(t *testing.T) (*Server, principal.Identity) {
 	epoch := must.Get(placement.Synthetic(100, 6, 3, placement.Key{}))
 	head := statetest.New(t, wire.Schedule{Window: 10 * time.Second}, epoch, window).Head
 	in := New(Config{Reports: reports.New(head, time.Now), Head: head, Now: time.Now, Ready: func() bool { return true }, Answered: func(int) {}})
-	return in, identity.Identity{Role: identity.Collector, Name: epoch.Collectors[0].Name}
+	return in, principal.Identity{Role: principal.Collector, Name: epoch.Collectors[0].Name}
 }
 
 // readAhead yields some bytes even once it is closed, as TLS does with the rest of a record.

@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -46,7 +46,7 @@ func TestTipsReachOnlyTheSendersCommitteeUnderItsTrueSeat(t *testing.T) {
 		for _, id := range slices.Concat(epoch.Committees[0].Members, epoch.Committees[1].Members) {
 			near, far := net.Pipe()
 			link := &tipper{Conn: near}
-			go in.ServeLink(far, identity.Identity{Role: identity.Collector, Name: epoch.Collectors[id].Name})
+			go in.ServeLink(far, principal.Identity{Role: principal.Collector, Name: epoch.Collectors[id].Name})
 			go link.read()
 			must.Get(link.Write(wire.Frame(wire.KindFetch, nil)))
 			links = append(links, link)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -113,7 +114,7 @@ func (in *Server) namer(active *state.ActiveEpoch, committee int) (namer, *wire.
 type glossary struct {
 	// lines ascends, and numbers has the number of each one's name. latest is by that number.
 	lines, numbers, latest []uint32
-	names                  placement.Numbering
+	names                  topology.Numbering
 }
 
 func newGlossary(committee placement.Committee, voter Voter) (*glossary, error) {

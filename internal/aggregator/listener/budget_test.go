@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -53,15 +54,15 @@ func newMeteredServer(t *testing.T) *meteredServer {
 		time.Sleep(2 * longestWait)
 	})
 	go Serve(ctx, d.socket, Config{
-		Credentials: d.node(identity.Aggregator), Window: 10 * time.Second, Refused: func(string) {}, Logger: slog.New(slog.DiscardHandler),
+		Credentials: d.node(principal.Aggregator), Window: 10 * time.Second, Refused: func(string) {}, Logger: slog.New(slog.DiscardHandler),
 		LargestReport: func() int { return reportSize }, Busy: d.busy.Load,
-		Routes: []Route{{Protocol: "http/1.1", Serve: web.Admit}, {Protocol: wire.ReportProtocol, Role: identity.Collector, Serve: d.readFrames}},
+		Routes: []Route{{Protocol: "http/1.1", Serve: web.Admit}, {Protocol: wire.ReportProtocol, Role: principal.Collector, Serve: d.readFrames}},
 	})
 	return d
 }
 
 // readFrames answers each report with a byte.
-func (d *meteredServer) readFrames(conn net.Conn, _ identity.Identity) {
+func (d *meteredServer) readFrames(conn net.Conn, _ principal.Identity) {
 	defer conn.Close()
 	for body, got := make([]byte, reportSize), 0; ; {
 		n, err := conn.Read(body[got:])
@@ -74,17 +75,17 @@ func (d *meteredServer) readFrames(conn net.Conn, _ identity.Identity) {
 	}
 }
 
-func (d *meteredServer) node(role identity.Role) *identity.Credentials {
+func (d *meteredServer) node(role principal.Role) *identity.Credentials {
 	d.collectors++
-	who := identity.Identity{Role: role, Name: fmt.Sprint(d.collectors)}
+	who := principal.Identity{Role: role, Name: fmt.Sprint(d.collectors)}
 	return must.Get(identity.New(must.Get(d.authority.Issue(who, time.Hour)), d.authority.Cert))
 }
 
 // connect returns the connection of a new collector.
 func (d *meteredServer) connect(protocol string) *tls.Conn {
 	near, far := net.Pipe()
-	d.socket.Admit(far, identity.Identity{})
-	conn := tls.Client(near, d.node(identity.Collector).ClientTLS(protocol))
+	d.socket.Admit(far, principal.Identity{})
+	conn := tls.Client(near, d.node(principal.Collector).ClientTLS(protocol))
 	must.Do(conn.Handshake())
 	return conn
 }

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // conn is an accepted socket.
@@ -36,7 +36,7 @@ type conn struct {
 	// valid is set once the handshake is over. It fails if the caller's certificate has been ended since.
 	valid func() error
 	// who is set once a collector is identified. connections.mu guards it.
-	who identity.Identity
+	who principal.Identity
 }
 
 func (c *conn) Read(b []byte) (int, error) {

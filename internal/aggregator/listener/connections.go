@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 const (
@@ -47,7 +47,7 @@ type connections struct {
 	// unauthenticated has each address's connections that have proved nothing, oldest first.
 	unauthenticated map[netip.Addr][]*conn
 	crowd           int
-	collectors      map[identity.Identity]*visits
+	collectors      map[principal.Identity]*visits
 	// holders has each token's connections, oldest first.
 	holders map[string][]*conn
 	// spares has the collectors' connections that began as spare links.
@@ -80,7 +80,7 @@ func newConnections(window time.Duration, sockets *Sockets) *connections {
 		spare:           rate.NewLimiter(spareRequests, spareRequests),
 		open:            map[*conn]struct{}{},
 		unauthenticated: map[netip.Addr][]*conn{},
-		collectors:      map[identity.Identity]*visits{},
+		collectors:      map[principal.Identity]*visits{},
 		holders:         map[string][]*conn{},
 		spares:          map[*conn]struct{}{},
 		debts:           map[debtor]time.Time{},
@@ -128,13 +128,13 @@ func (g *connections) arrive(c *conn) bool {
 
 // identify admits a connection that has shown a certificate, unless it is a collector's
 // that connects too often, or finds no room.
-func (g *connections) identify(c *conn, who identity.Identity) bool {
+func (g *connections) identify(c *conn, who principal.Identity) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if _, open := g.open[c]; !open {
 		return false
 	}
-	if who.Role == identity.Collector {
+	if who.Role == principal.Collector {
 		v := g.collectors[who]
 		if v == nil {
 			v = &visits{limiter: rate.NewLimiter(g.connectRate, ConnectBurst)}
@@ -161,14 +161,14 @@ func (g *connections) identify(c *conn, who identity.Identity) bool {
 }
 
 // accountOf returns the account of a collector that identify has admitted.
-func (g *connections) accountOf(who identity.Identity) *account {
+func (g *connections) accountOf(who principal.Identity) *account {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return &g.collectors[who].account
 }
 
 // backgroundOf is accountOf for the work that can wait.
-func (g *connections) backgroundOf(who identity.Identity) *account {
+func (g *connections) backgroundOf(who principal.Identity) *account {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return &g.collectors[who].background

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 func visitor(g *connections, host byte) *conn {
@@ -40,7 +40,7 @@ func TestACollectorHoldsFewConnectionsAndCannotLoop(t *testing.T) {
 		g := newConnections(10*time.Second, NewSockets())
 		connect := func(name string) bool {
 			c := visitor(g, 1)
-			admitted := g.arrive(c) && g.identify(c, identity.Identity{Role: identity.Collector, Name: name})
+			admitted := g.arrive(c) && g.identify(c, principal.Identity{Role: principal.Collector, Name: name})
 			if !admitted {
 				c.Close()
 			}
@@ -80,9 +80,9 @@ func TestFruitlessHandshakesLeadToTheSlowLane(t *testing.T) {
 func TestCollectorsLeaveFilesForPeersAndTheDisk(t *testing.T) {
 	g := newConnections(time.Second, NewSockets())
 	g.sockets.capacity = 100
-	admit := func(role identity.Role) (admitted int) {
+	admit := func(role principal.Role) (admitted int) {
 		for i := range 200 {
-			if c := visitor(g, 1); g.arrive(c) && g.identify(c, identity.Identity{Role: role, Name: string(rune(i))}) {
+			if c := visitor(g, 1); g.arrive(c) && g.identify(c, principal.Identity{Role: role, Name: string(rune(i))}) {
 				admitted++
 			} else {
 				c.Close()
@@ -90,7 +90,7 @@ func TestCollectorsLeaveFilesForPeersAndTheDisk(t *testing.T) {
 		}
 		return admitted
 	}
-	if collectors, peers := admit(identity.Collector), admit(identity.Aggregator); collectors != 75 || peers != 25 {
+	if collectors, peers := admit(principal.Collector), admit(principal.Aggregator); collectors != 75 || peers != 25 {
 		t.Fatalf("%d collectors and %d peers got in", collectors, peers)
 	}
 }

@@ -12,8 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -82,7 +82,7 @@ func TestAFirstLinkTakesTheRoomOfASpare(t *testing.T) {
 		for range 100 {
 			c := visitor(g, 1)
 			c.spare = spare
-			if next++; g.arrive(c) && g.roomForCollector(c) && g.identify(c, identity.Identity{Role: identity.Collector, Name: fmt.Sprint(next)}) {
+			if next++; g.arrive(c) && g.roomForCollector(c) && g.identify(c, principal.Identity{Role: principal.Collector, Name: fmt.Sprint(next)}) {
 				admitted++
 			} else {
 				c.Close()
@@ -128,13 +128,13 @@ func TestBackgroundWorkKeepsToItsShareAndServesLightUsersFirst(t *testing.T) {
 
 func TestOnlyAggregatorsAreUnmeteredOnAnyRoute(t *testing.T) {
 	d := &server{budget: newBudget(time.Second), connections: newConnections(time.Second, NewSockets())}
-	for _, role := range []identity.Role{"", identity.Collector, identity.Aggregator, "any other"} {
-		who, c := identity.Identity{Role: role, Name: "0"}, visitor(d.connections, 1)
+	for _, role := range []principal.Role{"", principal.Collector, principal.Aggregator, "any other"} {
+		who, c := principal.Identity{Role: role, Name: "0"}, visitor(d.connections, 1)
 		if !d.connections.arrive(c) || !d.connections.identify(c, who) {
 			t.Fatal("not admitted")
 		}
 		for _, route := range []Route{{}, {Role: role}} {
-			if free := d.tariffOf(who, route) == nil; free != (role == identity.Aggregator) {
+			if free := d.tariffOf(who, route) == nil; free != (role == principal.Aggregator) {
 				t.Errorf("role %q on a route for %q: unmetered is %v", role, route.Role, free)
 			}
 		}

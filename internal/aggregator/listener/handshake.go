@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/quiet"
@@ -111,7 +112,7 @@ func (d *server) greet(c *conn) {
 	}
 	_ = c.SetDeadline(time.Time{})
 	var served net.Conn = secure
-	if d.Routes[c.route].Role == identity.Collector {
+	if d.Routes[c.route].Role == principal.Collector {
 		served = d.frames(c, secure)
 	} else {
 		c.replaceSocket(quiet.Conn)
@@ -124,11 +125,11 @@ func (d *server) greet(c *conn) {
 
 // tariffOf returns how a connection is charged once its handshake is over. All of
 // a collector's connections have one account. An unauthenticated caller has no allowance.
-func (d *server) tariffOf(who identity.Identity, route Route) *tariff {
+func (d *server) tariffOf(who principal.Identity, route Route) *tariff {
 	switch who.Role {
-	case identity.Aggregator:
+	case principal.Aggregator:
 		return nil
-	case identity.Collector:
+	case principal.Collector:
 		return &tariff{budget: d.budget, account: d.connections.accountOf(who), allowance: d.collectorAllowance, http: route.Role == ""}
 	default:
 		return &tariff{budget: d.budget, account: new(account), allowance: func() time.Duration { return 0 }, http: true}
@@ -148,12 +149,12 @@ func (d *server) queue(c *conn, protocols []string) error {
 	c.route = max(0, slices.IndexFunc(d.Routes, func(r Route) bool { return slices.Contains(protocols, r.Protocol) }))
 	route := d.Routes[c.route]
 	c.spare, c.prefaced = slices.Contains(protocols, wire.SpareHint), slices.Contains(protocols, wire.PrefaceHint)
-	if route.Role == identity.Collector && !d.connections.roomForCollector(c) {
+	if route.Role == principal.Collector && !d.connections.roomForCollector(c) {
 		return refusal("out_of_files")
 	}
 	early := func() bool { return route.Soon != nil && !c.spare && route.Soon() }
 	closed := func() bool { return route.Open != nil && !route.Open() && !early() }
-	if route.Role != identity.Aggregator && !d.connections.inCredit(c.debtor) { // That may be a neighbour's doing.
+	if route.Role != principal.Aggregator && !d.connections.inCredit(c.debtor) { // That may be a neighbour's doing.
 		if c.collector = d.Credentials.PassHolder(protocols); c.collector == "" && route.Resume {
 			c.collector = d.Credentials.TicketHolder(offeredTicket(c.handshake.hello))
 		}
@@ -219,7 +220,7 @@ func (c *conn) tellOfQueue(closed func() bool) (over func(full bool)) {
 // is known before a handshake, so it has no allowance. Those on peers' routes go first.
 func (d *server) affordHandshake(route Route) bool {
 	used := handshakeCost
-	if route.Role == identity.Aggregator {
+	if route.Role == principal.Aggregator {
 		used = 0
 	}
 	return d.Busy == nil || !d.Busy() || d.budget.wait(used, handshakeCost)

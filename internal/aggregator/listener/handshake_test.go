@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -27,17 +28,17 @@ type porch struct {
 
 func newPorch(t *testing.T, open, hold func() bool) *porch {
 	authority, socket := must.Get(identity.NewAuthority("test")), must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	node := func(role identity.Role) *identity.Credentials {
-		return must.Get(identity.New(must.Get(authority.Issue(identity.Identity{Role: role, Name: "0"}, time.Hour)), authority.Cert))
+	node := func(role principal.Role) *identity.Credentials {
+		return must.Get(identity.New(must.Get(authority.Issue(principal.Identity{Role: role, Name: "0"}, time.Hour)), authority.Cert))
 	}
-	p := &porch{address: socket.Addr().String(), collector: node(identity.Collector), refused: make(chan string, 10)}
-	welcome := func(conn net.Conn, _ identity.Identity) {
+	p := &porch{address: socket.Addr().String(), collector: node(principal.Collector), refused: make(chan string, 10)}
+	welcome := func(conn net.Conn, _ principal.Identity) {
 		_, _ = conn.Write([]byte{1})
 		conn.Close()
 	}
 	go Serve(t.Context(), socket, Config{
-		Credentials: node(identity.Aggregator), Window: time.Second, Refused: func(reason string) { p.refused <- reason }, Logger: slog.New(slog.DiscardHandler),
-		Routes: []Route{{Protocol: "http/1.1", Serve: welcome}, {Protocol: wire.ReportProtocol, Role: identity.Collector, Open: open, Soon: p.soon.Load, Hold: hold, Serve: welcome}},
+		Credentials: node(principal.Aggregator), Window: time.Second, Refused: func(reason string) { p.refused <- reason }, Logger: slog.New(slog.DiscardHandler),
+		Routes: []Route{{Protocol: "http/1.1", Serve: welcome}, {Protocol: wire.ReportProtocol, Role: principal.Collector, Open: open, Soon: p.soon.Load, Hold: hold, Serve: welcome}},
 	})
 	return p
 }

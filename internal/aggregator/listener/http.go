@@ -4,7 +4,7 @@ import (
 	"net"
 	"sync"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // Listener hands a route's connections to an http.Server.
@@ -21,7 +21,7 @@ func NewListener() *Listener {
 }
 
 // Admit passes a connection to Accept.
-func (l *Listener) Admit(conn net.Conn, _ identity.Identity) {
+func (l *Listener) Admit(conn net.Conn, _ principal.Identity) {
 	select {
 	case l.conns <- conn:
 	case <-l.closed:

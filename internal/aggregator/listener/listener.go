@@ -22,6 +22,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
@@ -30,7 +31,7 @@ import (
 type Route struct {
 	Protocol string
 	// Role, if set, is the only role of certificate that may enter. A route without one is charged as HTTP.
-	Role identity.Role
+	Role principal.Role
 	// Open, if set, keeps handshakes waiting while it is false. Waiting costs
 	// nothing, whereas a fleet that is turned away comes back, again and again.
 	Open func() bool
@@ -43,7 +44,7 @@ type Route struct {
 	// Resume lets clients resume sessions that began at this aggregator.
 	Resume bool
 	// Serve takes over the connection. who is zero if there was no certificate.
-	Serve func(conn net.Conn, who identity.Identity)
+	Serve func(conn net.Conn, who principal.Identity)
 }
 
 // Config describes a listener. A client that names no protocol takes the first route.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simnet"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
@@ -30,13 +31,13 @@ func onSite(t *testing.T, test func(site)) {
 		network := simnet.New(simnet.Conditions{RoundTrip: 2 * time.Millisecond}, 1)
 		s := site{must.Get(identity.NewAuthority("test")), network.Start("site")}
 		ctx, stop := context.WithCancel(context.Background())
-		admit := func(conn net.Conn, _ identity.Identity) {
+		admit := func(conn net.Conn, _ principal.Identity) {
 			_, _ = conn.Write([]byte{1})
 			conn.Close()
 		}
 		go Serve(ctx, network.Start("aggregator").Listen(siteAggregator), Config{
-			Credentials: s.node(identity.Aggregator, "0"), Window: time.Second, Refused: func(string) {}, Logger: slog.New(slog.DiscardHandler),
-			Routes: []Route{{Protocol: wire.ReportProtocol, Role: identity.Collector, Resume: true, Serve: admit}, {Protocol: "http/1.1", Serve: admit}},
+			Credentials: s.node(principal.Aggregator, "0"), Window: time.Second, Refused: func(string) {}, Logger: slog.New(slog.DiscardHandler),
+			Routes: []Route{{Protocol: wire.ReportProtocol, Role: principal.Collector, Resume: true, Serve: admit}, {Protocol: "http/1.1", Serve: admit}},
 		})
 		test(s)
 		stop()
@@ -45,8 +46,8 @@ func onSite(t *testing.T, test func(site)) {
 	})
 }
 
-func (s site) node(role identity.Role, name string) *identity.Credentials {
-	return must.Get(identity.New(must.Get(s.authority.Issue(identity.Identity{Role: role, Name: name}, time.Hour)), s.authority.Cert))
+func (s site) node(role principal.Role, name string) *identity.Credentials {
+	return must.Get(identity.New(must.Get(s.authority.Issue(principal.Identity{Role: role, Name: name}, time.Hour)), s.authority.Cert))
 }
 
 // firstTicket keeps the ticket of a full handshake, as a collector does.
@@ -62,12 +63,12 @@ func (f *firstTicket) Put(_ string, session *tls.ClientSessionState) {
 
 // collector returns a function that connects, and reports whether it was let in.
 func (s site) collector(name string) func() bool {
-	return s.caller(s.node(identity.Collector, name).ClientTLS(wire.ReportProtocol))
+	return s.caller(s.node(principal.Collector, name).ClientTLS(wire.ReportProtocol))
 }
 
 // passless is collector for one whose key has no pass, or whose program cannot offer it.
 func (s site) passless(name, protocol string) func() bool {
-	config := s.node(identity.Collector, name).ClientTLS(protocol)
+	config := s.node(principal.Collector, name).ClientTLS(protocol)
 	config.NextProtos = []string{protocol}
 	return s.caller(config)
 }
@@ -123,7 +124,7 @@ func TestALiarCannotDelayTheFirstConnectionsFromItsAddress(t *testing.T) {
 	t.Parallel()
 	for _, protocol := range []string{wire.ReportProtocol, "http/1.1"} {
 		onSite(t, func(s site) {
-			start := func(name string) func() bool { return s.caller(s.node(identity.Collector, name).ClientTLS(protocol)) }
+			start := func(name string) func() bool { return s.caller(s.node(principal.Collector, name).ClientTLS(protocol)) }
 			if admitted := admittedInFlood(start("liar"), func() bool { return start("new")() }); admitted != 10 {
 				t.Errorf("%s: a collector that has just started got in %d times of 10", protocol, admitted)
 			}

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -37,16 +38,16 @@ func TestOnlyACollectorThatAsksIsToldOfTheQueue(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			began, d := time.Now(), &meteredServer{socket: NewListener(), authority: must.Get(identity.NewAuthority("test"))}
 			go Serve(t.Context(), d.socket, Config{
-				Credentials: d.node(identity.Aggregator), Window: time.Second, Refused: func(string) {}, Logger: slog.New(slog.DiscardHandler),
+				Credentials: d.node(principal.Aggregator), Window: time.Second, Refused: func(string) {}, Logger: slog.New(slog.DiscardHandler),
 				Routes: []Route{{
-					Protocol: wire.ReportProtocol, Role: identity.Collector,
+					Protocol: wire.ReportProtocol, Role: principal.Collector,
 					Open: func() bool { return time.Since(began) >= c.shut }, Hold: func() bool { return time.Since(began) < c.held },
 				}},
 			})
 			near, far := net.Pipe()
 			defer near.Close()
-			d.socket.Admit(far, identity.Identity{})
-			config := d.node(identity.Collector).ClientTLS(wire.ReportProtocol)
+			d.socket.Admit(far, principal.Identity{})
+			config := d.node(principal.Collector).ClientTLS(wire.ReportProtocol)
 			config.NextProtos = append(config.NextProtos, wire.SpareHint, c.hint)
 			_ = tls.Client(deaf{near}, config).Handshake()
 			got := make([]byte, len(c.want))

@@ -17,8 +17,9 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -37,7 +38,7 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 	c, err := cluster.Create(cluster.Config{
 		Binary: binary, Aggregators: 3,
 		Options: folder.Options{
-			Inventory: placement.SyntheticInventory(9600), Collectors: placement.SyntheticCollectors(3),
+			Inventory: topology.SyntheticInventory(9600), Collectors: placement.SyntheticCollectors(3),
 			PerLine: 3, Window: 250 * time.Millisecond,
 		},
 		Flags: func(int) (flags []string) {
@@ -87,7 +88,7 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 	if held := string(must.Get(io.ReadAll(alerts.Body))); !strings.Contains(held, `"https://console.test/#/incident?id=1"`) {
 		t.Fatalf("the page does not lead to where people can sign on: %s", held)
 	}
-	access, err := c.Access(identity.Operator)
+	access, err := c.Access(principal.Operator)
 	check(t, err)
 	operator, err := client.New(access)
 	check(t, err)

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -15,8 +15,8 @@ func TestADegradedPortsTicketSaysWhatChangedAndADeadPortPages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var answers atomic.Bool
 		s := onDuty(t, func(r *incidents.Runner) {
-			r.WhyPlace = func(_ context.Context, _ int64, line uint32, level placement.Level) wire.Reason {
-				if !answers.Load() || level != placement.Port {
+			r.WhyPlace = func(_ context.Context, _ int64, line uint32, level topology.Level) wire.Reason {
+				if !answers.Load() || level != topology.Port {
 					return wire.Reason{}
 				}
 				return wire.Reason{Metric: wire.LossMetric, Value: map[uint32]float64{2: 0.05, 7: 1}[line/48]}

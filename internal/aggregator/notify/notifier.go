@@ -135,7 +135,7 @@ func (n *Notifier) version() (v version, err error) {
 
 // send offers all current alerts, and returns how soon to do so again.
 func (n *Notifier) send(ctx context.Context, d *dispatch) time.Duration {
-	b, err := n.update(ctx, d.contact())
+	b, err := n.update(ctx, d)
 	if n.unreadable.Store(err != nil); err != nil {
 		if ctx.Err() == nil {
 			n.Logger.Warn("cannot bring the outbox up to date", "error", err)
@@ -147,7 +147,8 @@ func (n *Notifier) send(ctx context.Context, d *dispatch) time.Duration {
 }
 
 // update commits what has changed of the notices, and returns them.
-func (n *Notifier) update(ctx context.Context, contact contact) (*bulletin, error) {
+func (n *Notifier) update(ctx context.Context, d *dispatch) (*bulletin, error) {
+	p := planner{cluster: n.Cluster, contact: d.contact(), awaits: len(n.Targets) > 0}
 	for {
 		outbox, err := n.Store.Outbox()
 		if err != nil {
@@ -157,7 +158,9 @@ func (n *Notifier) update(ctx context.Context, contact contact) (*bulletin, erro
 		if err != nil {
 			return nil, err
 		}
-		changes, err := n.changes(outbox, standings, contact)
+		p.head, p.now = n.Store.Head(), n.Now()
+		p.outageNumber = func(window int64) int64 { return d.outageNumber(ctx, window, lastOutageNumber(outbox)) }
+		changes, err := n.changes(outbox, standings, &p)
 		if err != nil {
 			return nil, err
 		} else if len(changes.Notices) == 0 && outbox.Revision > 0 {
@@ -169,9 +172,8 @@ func (n *Notifier) update(ctx context.Context, contact contact) (*bulletin, erro
 	}
 }
 
-func (n *Notifier) changes(outbox state.Outbox, standings []standing, contact contact) (*state.SetNotices, error) {
+func (n *Notifier) changes(outbox state.Outbox, standings []standing, p *planner) (*state.SetNotices, error) {
 	changes := &state.SetNotices{Revision: outbox.Revision, Notices: map[incident.ID][]state.Notice{}}
-	p := planner{cluster: n.Cluster, head: n.Store.Head(), now: n.Now(), contact: contact, awaits: len(n.Targets) > 0}
 	tracked, err := n.Store.Tracked()
 	for _, s := range standings {
 		before := outbox.Notices[s.ID]
@@ -212,6 +214,7 @@ func (n *Notifier) read(outbox state.Outbox) (standings []standing, err error) {
 		return slices.Clone(all), err
 	})
 	for _, i := range all {
+		err = cmp.Or(err, n.muteFormer(&i, outbox))
 		taken, failure := n.taken(&i)
 		standings, err = append(standings, standing{Incident: i, taken: taken, doubt: doubtOf(&i, head), held: !has(released, i.ID)}), cmp.Or(err, failure)
 	}

@@ -12,8 +12,8 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -54,7 +54,7 @@ func eachShift(t *testing.T, test func(*duty)) {
 				s := &duty{site: &site{Cluster: cluster}, t: t, random: rand.New(rand.NewPCG(seed, 51)), down: map[int]portCut{}}
 				s.notifier, s.managers = newNotifier(t, s.Cluster, "a")
 				s.pager, s.stopTracking, s.stop = s.managers["a"], s.Lead(), s.Go(s.notifier.Lead)
-				s.lines, s.ports = s.pick(12, 20, placement.LinesPerPort), shiftPorts[:s.pick(3, 6, 12)]
+				s.lines, s.ports = s.pick(12, 20, topology.LinesPerPort), shiftPorts[:s.pick(3, 6, 12)]
 				s.play(4)
 				test(s)
 			})
@@ -82,7 +82,7 @@ func (s *duty) play(windows int) {
 		var alerts []wire.Alert
 		var blind []uint32
 		for _, port := range shiftPorts {
-			for _, line := range incidentstest.Lines(port*placement.LinesPerPort, s.lines, 1) {
+			for _, line := range incidentstest.Lines(port*topology.LinesPerPort, s.lines, 1) {
 				switch o, down := s.down[port]; {
 				case o.dark:
 					blind = append(blind, line)
@@ -175,7 +175,7 @@ func TestEveryOutagePagesWhateverWasAcknowledgedAndEveryAcknowledgementEndsThePa
 				s.repair(s.somePorts(true))
 				s.play(8)
 			case 6:
-				s.blip = []uint32{uint32(s.pick(shiftPorts...)*placement.LinesPerPort + s.random.IntN(3))}
+				s.blip = []uint32{uint32(s.pick(shiftPorts...)*topology.LinesPerPort + s.random.IntN(3))}
 				s.tell("%v blips", s.blip)
 				s.play(2)
 				s.blip = nil

@@ -42,6 +42,8 @@ type planner struct {
 	awaits  bool // this aggregator has been given an Alertmanager
 	contact
 	before []state.Notice // the notices of the incident in hand
+	// outageNumber numbers the page of an outage that began with a window.
+	outageNumber func(window int64) int64
 }
 
 // plan returns what an incident's notices should be. It leaves those that it is given alone.
@@ -85,12 +87,12 @@ func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 	needless := n.Unsent && (s.State != incident.Resolved || s.Acknowledged != nil) // Someone knows, or another page takes its place.
 	switch {
 	case n.State == state.NoticeEnding && needless:
-		n.State = state.NoticeEnded
+		n.State, n.Witnesses = state.NoticeEnded, nil
 	case !n.Until.IsZero():
 	case over && n.State == state.NoticeUnconfirmed: // It must not fire again for a fault that was repaired since the backup.
 		n.State, n.Until, n.Witnesses = state.NoticeEnded, p.until(s, n), nil
 	case over && needless:
-		n.State, n.Until = state.NoticeEnded, p.until(s, n)
+		n.State, n.Until, n.Witnesses = state.NoticeEnded, p.until(s, n), nil
 	case over:
 		n.State, n.Until = state.NoticeEnding, p.until(s, n)
 	case s.doubt.covers(n.Severity):
@@ -121,19 +123,23 @@ func (p *planner) witness(s *standing, n state.Notice) state.Notice {
 			n.Witnesses = slices.DeleteFunc(slices.Clone(n.Witnesses), func(run string) bool { return run == r.run })
 			n.Orphaned = true
 		case n.State == state.NoticeEnding && witness && r.outlived[l].Equal(n.Until):
-			n.State, n.Witnesses = state.NoticeEnded, nil
+			n.State, n.Witnesses = state.NoticeEnded, []string{r.run}
 			n.OpenAt &= uint64(r.routes.Dropping(l.byName(), p.now.Add(-settleTime)))
-			if n.OpenAt != 0 {
-				n.Witnesses = []string{r.run}
-			}
-		case n.State != state.NoticeEnded && !witness && (r.notified[l] || first && r.taken[l]):
-			n.Witnesses = append(slices.Clone(n.Witnesses[max(0, len(n.Witnesses)+1-maxWitnesses):]), r.run)
+		case witness:
+		case n.State != state.NoticeEnded && (r.notified[l] || first && r.taken[l] || p.succeeded(r, s, n)):
+			n.Witnesses = withWitness(n.Witnesses, r.run)
+		case n.State == state.NoticeEnded && n.OpenAt == 0 && r.outlived[l].Equal(n.Until): // No later leader need tell it again.
+			n.Witnesses = withWitness(n.Witnesses, r.run)
 		}
 	}
 	if n.State == state.NoticeEnding && len(n.Witnesses) > 0 && len(p.reports) > 0 && !p.connecting && !witnessed(n.Witnesses, p.reports) {
 		n.Witnesses, n.Orphaned = nil, true // It is to fire again. One that returns may have ended it already, and could not end it twice.
 	}
 	return n
+}
+
+func withWitness(witnesses []string, run string) []string {
+	return append(slices.Clone(witnesses[max(0, len(witnesses)+1-maxWitnesses):]), run)
 }
 
 // followRoutes notes which routes hear a notice. One that was muted at its end is sent another after those hours.
@@ -192,7 +198,7 @@ func (p *planner) begin(s *standing, severity incident.Severity, earlier []state
 		State: state.NoticeFiring, From: s.Opened, Repages: s.Repages, Unsent: len(p.reports) == 0, Followed: true,
 	}
 	if s.Kind == incident.Outage {
-		n.Number = s.Window // as a watchdog numbers it
+		n.Number = p.outageNumber(s.Sampled())
 	}
 	if len(earlier) > 0 {
 		last := earlier[len(earlier)-1]

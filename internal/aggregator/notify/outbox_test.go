@@ -9,11 +9,13 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The leader sends nothing until its plan has stopped changing.
 func TestAPlanComesToRestWhateverAlertmanagersReport(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))
 	maybe := func() bool { return random.IntN(2) == 0 }

@@ -2,6 +2,7 @@ package notify_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -176,4 +177,46 @@ func onDuty(t *testing.T, settings ...func(*incidents.Runner)) *duty {
 	s.notifier, s.managers = newNotifier(t, s.Cluster, "a")
 	s.pager, s.stopTracking, s.stop = s.managers["a"], s.Lead(), s.Go(s.notifier.Lead)
 	return s
+}
+
+// Collectors of 0.4.0, and others that answer no pulls, send their oldest reports first.
+func TestAFaultThatBeganInALongOutageOfTheClusterPagesOnceThoughItsOldestAlertsComeFirst(t *testing.T) {
+	for goesOn, want := range map[bool]string{true: "48 lines faulty", false: "found afterwards"} {
+		delivering(t, func(t *testing.T, c *site, m *manager) {
+			c.Play(2)
+			for _, window := range miss(t, c, 120) {
+				c.Late(window, port...)
+			}
+			if goesOn {
+				c.Play(3, port...)
+			} else { // No live window comes, and the fault must be told all the same.
+				for range incident.Memory + 1 {
+					miss(t, c, 1)
+				}
+			}
+			synctest.Wait()
+			m.expectFaultPages(t, "QuorvetFault critical 2")
+			if got := m.find("QuorvetFault critical 2").Annotations["summary"]; !strings.Contains(got, want) {
+				t.Errorf("its page says %q, want %q", got, want)
+			}
+		})
+	}
+}
+
+func TestAnOutagesLateAlertsPageThoughNoLeaderLastsAndNoLiveWindowComes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := onDuty(t)
+		d.Play(2)
+		for _, window := range miss(t, d.site, 120) {
+			d.Late(window, port...)
+		}
+		for range 4 {
+			miss(t, d.site, 5)
+			d.stopTracking()
+			d.stopTracking = d.Lead()
+		}
+		miss(t, d.site, 1)
+		synctest.Wait()
+		d.pager.expectFaultPages(t, "QuorvetFault critical 2")
+	})
 }

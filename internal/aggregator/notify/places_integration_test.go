@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -28,9 +29,9 @@ type shift struct{ *desk }
 func newShift(t *testing.T, lines int) shift {
 	t.Parallel()
 	s := shift{newDesk(t, must.Get(cluster.FreeAddresses(1))[0], time.Hour)}
-	builder := placement.NewBuilder(nil)
+	builder := topology.NewBuilder(nil)
 	for line := range lines {
-		must.Get(builder.Add(fmt.Sprint("L", line), placement.Place{Region: fmt.Sprint("r", line/480), Node: fmt.Sprint("olt-", line/240), Port: fmt.Sprint("p", line%240/20)}))
+		must.Get(builder.Add(fmt.Sprint("L", line), topology.Place{Region: fmt.Sprint("r", line/480), Node: fmt.Sprint("olt-", line/240), Port: fmt.Sprint("p", line%240/20)}))
 	}
 	epoch, schedule := must.Get(placement.Synthetic(lines, 3, 3, placement.Key{})), wire.Schedule{Window: 50 * time.Millisecond}
 	epoch.Inventory = builder.Build()

@@ -173,7 +173,7 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	r.latest.Load().recognise(shown)
 	strays := r.strays(shown)
 	b = r.latest.Load() // It may have newer ends.
-	again, ends := r.endings(b)
+	again, ends := r.endings(b, shown, listErr == nil)
 	if failure := r.send(ctx, slices.Concat(again, ends, strays)); failure != nil && !invalid(failure) {
 		return 0, failure
 	} else if err == nil {
@@ -245,13 +245,19 @@ func (r *receiver) firing(alerts []alert) []alert {
 
 // endings returns the alerts that are over. Those that have no witness fire again, and the rest end.
 // An end is sent once to each run, since it keeps its group alive, and the group's next page would wait for its turn.
-func (r *receiver) endings(b *bulletin) (again, ends []alert) {
+// A new leader knows which runs have outlived an end. Those get it again only if they may have the alert firing.
+func (r *receiver) endings(b *bulletin, shown []shownAlert, listed bool) (again, ends []alert) {
+	firing := make(map[labels]bool, len(shown))
+	for _, a := range shown {
+		firing[a.Labels] = true
+	}
 	running := append(r.reports(), report{run: r.run})
 	for _, e := range b.entries {
 		switch sent := r.ended[e.Labels].endsAt.Equal(e.EndsAt); {
 		case e.state == state.NoticeEnding && len(e.witnesses) == 0:
 			again = append(again, e.alert)
 		case e.state == state.NoticeEnding && !witnessed(e.witnesses, running): // The leader is about to strike them out.
+		case e.state == state.NoticeEnded && slices.Contains(e.witnesses, r.run) && listed && !firing[e.Labels]:
 		case !sent && !e.EndsAt.IsZero():
 			ends = append(ends, e.alert)
 		}

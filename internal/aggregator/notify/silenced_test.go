@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
@@ -183,4 +184,30 @@ func TestWorkThatLeavesItsPortBlindPagesThoughTheClusterKeepsMissingWindows(t *t
 			}
 		})
 	})
+}
+
+// A line that is back counts as troubled for some windows more, so a new leader must know that it was covered.
+func TestANewLeaderInAWaveOfRebootsPagesOnlyForTheCutInIt(t *testing.T) {
+	wave := incidentstest.Lines(96, 4800, 1)
+	for _, missed := range []int{0, 2} {
+		for back := range 7 {
+			synctest.Test(t, func(t *testing.T) {
+				s, now := onDuty(t), time.Now()
+				s.Play(8)
+				s.Must(t, &state.AddSilence{Silence: incident.Silence{
+					From: now, Until: now.Add(time.Hour), Created: incident.Stamp{At: now},
+					Plan: incident.Plan{UpTo: 5 * time.Minute, Listed: incident.ListedLines{Set: lineset.SetOf(wave...)}},
+				}})
+				s.Play(8, wave...)
+				s.Play(back)
+				s.Play(1, port...)
+				s.elect(missed)
+				s.Play(40, port...)
+				s.pager.expectFaultPages(t, critical)
+				if cut, err := s.Incident(1, time.Now()); err != nil || cut.Peak != len(port) {
+					t.Errorf("with %d windows missed, %d after the reboots, the cut is %+v: %v", missed, back, cut, err)
+				}
+			})
+		}
+	}
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -41,14 +41,14 @@ type rota struct {
 	t     *testing.T
 	m     *manager
 	now   int
-	ports [placement.PortsPerNode]struct {
+	ports [topology.PortsPerNode]struct {
 		what                             string
 		changed, owed, taken, quietUntil int
 	}
 }
 
 func (s *rota) place(port int) incident.Place {
-	at := s.Head().Current.Inventory.Place(uint32(port * placement.LinesPerPort))
+	at := s.Head().Current.Inventory.Place(uint32(port * topology.LinesPerPort))
 	return incident.Place{Region: at.Region, Node: at.Node, Port: at.Port}
 }
 
@@ -93,7 +93,7 @@ func (s *rota) befall(port int, what string) {
 func (s *rota) window() int {
 	lines := map[string][]uint32{}
 	for port, p := range s.ports {
-		for n, line := range incidentstest.Lines(port*placement.LinesPerPort, 16, 1) {
+		for n, line := range incidentstest.Lines(port*topology.LinesPerPort, 16, 1) {
 			what := p.what
 			if what == "both" {
 				what = []string{"faulty", "blind"}[min(n/4, 1)]

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
 )
 
@@ -34,6 +35,29 @@ func formerNotices(i *standing, stopped time.Time) []state.Notice {
 		n.State, n.Until = state.NoticeEnded, i.Ended
 	}
 	return []state.Notice{n}
+}
+
+// muteFormer mutes an incident that silences cover, unless it has been sent since the upgrade. Releases up to
+// 0.3.0 did not store that, and it would page if the notifier started before the tracker.
+func (n *Notifier) muteFormer(i *incident.Incident, outbox state.Outbox) error {
+	notices := outbox.Notices[i.ID]
+	former := outbox.Revision == 0 || len(notices) == 1 && notices[0].State == state.NoticeEnded && !notices[0].Followed
+	if !former || !i.State.Live() || i.Muted.By != 0 {
+		return nil
+	}
+	latest, err := n.Store.Incident(i.ID, n.Now())
+	if err == nil {
+		i.Muted.By = latest.SilencedBy
+	}
+	return err
+}
+
+// succeeded reports whether a run has taken the page that follows one of such a release. It will then pass the former's end on
+// with that page. To wait for a witness would send the end by itself, and ring for the new page once more.
+func (p *planner) succeeded(r report, s *standing, n state.Notice) bool {
+	return !n.Followed && !n.Orphaned && len(n.Witnesses) == 0 && n.State == state.NoticeEnding && slices.ContainsFunc(p.before, func(next state.Notice) bool {
+		return next.Severity == n.Severity && next.Name == n.Name && next.Number > n.Number && r.taken[noticeLabels(p.cluster, s.ID, next)]
+	})
 }
 
 // liftFormerSilences lifts the silences of such a release, under which no end would reach a pager. People's own are never touched.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/model/incident"
 )
 
 // Release 0.4.0 has paged for an incident, and the cluster is upgraded.
@@ -53,4 +54,56 @@ func TestAnUpgradeMissesNoPageAndLeavesNoneOpen(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Releases up to 0.3.0 did not store that an incident was muted, and the new tracker may be slower than the notifier to start.
+func TestAnUpgradeDoesNotPageForASilencedIncident(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		m := managers["a"]
+		stop := c.Lead()
+		c.Play(3, port...)
+		stop()
+		c.Must(t, silence(5*time.Minute, incident.Place{Node: "node-0"}))
+		c.Go(n.Lead)
+		c.Play(3, port...)
+		c.Lead()
+		if c.Play(3, port...); len(m.pages) > 0 {
+			t.Errorf("the pages are %q", m.pages)
+		}
+		if c.Play(40, port...); len(of("critical", m.pages)) != 1 {
+			t.Errorf("after the silence, the pages are %q", m.pages)
+		}
+	})
+}
+
+// Alertmanager repeats a group's firing alerts with each end. So the old page must end with the new one's start, or the pager rings twice.
+func TestAnAcknowledgedPageOfAnOldReleaseEndsAsTheNextBegins(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		m := managers["a"]
+		c.Lead()
+		c.Play(3, port...)
+		sent := alert{
+			Labels:   map[string]string{"alertname": "QuorvetFault", "cluster": "test", "severity": "critical", "incident": "1", "region": "region-0"},
+			StartsAt: time.Now(), UpdatedAt: time.Now(), EndsAt: time.Now().Add(4 * time.Hour),
+		}
+		m.with(func() { m.alerts[sent.key()] = sent })
+		c.Must(t, acknowledgement(1))
+		miss(t, &site{Cluster: c}, 120)
+		time.Sleep(9 * time.Second)
+		c.Go(n.Lead)
+		c.Play(1, port...)
+		time.Sleep(time.Second)
+		synctest.Wait()
+		if now := time.Now(); m.find(critical).firing(now) || !m.find(secondPage).firing(now) {
+			t.Errorf("the old page is %v, and the new one %v", m.find(critical), m.find(secondPage))
+		}
+		c.Play(30)
+		m.expectOpen(t)
+	})
 }

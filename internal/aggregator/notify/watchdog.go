@@ -42,6 +42,7 @@ func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64
 	}
 	var sent time.Time
 	var raised string // the name of the alert, if any
+	var number int64  // of the present outage's page, or 0
 	missed := 0
 	for ticks := time.Tick(look); ; {
 		select {
@@ -59,11 +60,14 @@ func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64
 			overdue, stuck.since = time.Now().Add(patience+startup), time.Now()
 		}
 		if missed++; time.Now().Before(overdue) {
-			missed = 0
+			missed, number = 0, 0
+		}
+		if missed == strikes {
+			number = d.outageNumber(ctx, last+1, 0)
 		}
 		var a alert
 		if missed >= strikes {
-			a, stuck.since = n.outage(last, time.Since(overdue)), time.Now()
+			a, stuck.since = n.outage(number, last, time.Since(overdue)), time.Now()
 		} else if stuck.update(n.Store); time.Since(stuck.since) > patience+startup {
 			a = n.untracked(stuck)
 		}
@@ -105,9 +109,9 @@ func (n *Notifier) untracked(s stall) alert {
 	}
 }
 
-func (n *Notifier) outage(last int64, age time.Duration) alert {
+func (n *Notifier) outage(number, last int64, age time.Duration) alert {
 	return alert{
-		Labels:   noticeLabels(n.Cluster, 0, state.Notice{Name: outageName, Severity: incident.Critical, Number: last + 1}),
+		Labels:   noticeLabels(n.Cluster, 0, state.Notice{Name: outageName, Severity: incident.Critical, Number: number}),
 		StartsAt: n.Now().Add(-age), GeneratorURL: n.Console,
 		Annotations: map[string]string{
 			"summary":     "the cluster is not publishing on time",

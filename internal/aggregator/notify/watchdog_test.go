@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestSomeoneIsToldWhenIncidentsAreNotTracked(t *testing.T) {
@@ -89,6 +90,7 @@ func TestALongAcknowledgedOutageOfTheClusterEndsWithNoFurtherPage(t *testing.T) 
 }
 
 func TestALongOutageIsNotRecovery(t *testing.T) {
+	lengthy.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		c := incidentstest.New(t)
 		n, managers := newNotifier(t, c, "a")
@@ -196,4 +198,84 @@ func TestAWatchdogsPageEndsThoughItsAggregatorRestartsToo(t *testing.T) {
 			m.expectOpen(t)
 		})
 	}
+}
+
+// outlast plays the windows that were missed, and enough others for the outage's page to end.
+func (s *site) outlast() {
+	s.failOver()
+	s.Play(int(incidentstest.Schedule.LastClosed(time.Now())-s.Head().Last) + 30)
+}
+
+// Two voters can die just after a commit that the third has not heard of.
+func TestAnOutagePagesOnceThoughItsWatchdogsMissedTheLastWindows(t *testing.T) {
+	for _, missed := range [][]int64{{0}, {1}, {1, 0}, {0, 1}} {
+		delivering(t, func(t *testing.T, c *site, m *manager) {
+			for _, behind := range missed {
+				known := c.Head().Last + 60 - behind
+				c.Go(func(ctx context.Context) {
+					c.notifier.Watch(ctx, func(context.Context) int64 {
+						if latest := c.Head().Latest; latest > known+behind {
+							return latest
+						}
+						return min(known, c.Head().Latest)
+					})
+				})
+				time.Sleep(time.Second / 3)
+			}
+			c.Play(60)
+			c.stop()
+			time.Sleep(5 * time.Minute)
+			m.expect(t, []string{outage}, outage)
+			c.outlast()
+			m.expect(t, nil, outage)
+		})
+	}
+}
+
+func TestAStallAfterAnAcknowledgedOutagePagesOnlyOnceMore(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		time.Sleep(time.Minute)
+		c.Play(1)
+		c.Must(t, acknowledgement(1))
+		c.watch()
+		c.Play(15)
+		c.stop()
+		time.Sleep(2 * time.Minute)
+		c.outlast()
+		m.expect(t, nil, outage, outage)
+	})
+}
+
+func TestAnOutagePagesBesideTheOldAlertOfAWatchdogThatIsCutOff(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Go(func(ctx context.Context) { c.notifier.Watch(ctx, func(context.Context) int64 { return 0 }) })
+		c.watch()
+		c.Play(30)
+		c.stop()
+		time.Sleep(2 * time.Minute)
+		m.expect(t, []string{outage, outage}, outage, outage)
+		c.outlast()
+		m.expect(t, []string{outage}, outage, outage)
+	})
+}
+
+// All outages are of one group. Alertmanager passes an end on again if another alert of its group is firing.
+func TestANewLeaderDoesNotRepeatAnEndThatHasSettled(t *testing.T) {
+	withSite(t, []string{"a", "b"}, func(t *testing.T, c *site) {
+		time.Sleep(time.Minute)
+		c.Play(40)
+		c.watch()
+		c.stop()
+		time.Sleep(time.Minute)
+		c.failOver()
+		time.Sleep(time.Minute)
+		for host, m := range c.managers {
+			m.expect(t, []string{outage}, outage, outage)
+			m.with(func() {
+				if len(m.ends) != 1 {
+					t.Errorf("%s was sent the ends %q", host, m.ends)
+				}
+			})
+		}
+	})
 }

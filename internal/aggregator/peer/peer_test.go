@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/listener"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 const (
@@ -51,7 +51,7 @@ func newPair(t *testing.T) *pair {
 		p.dials.Add(1)
 		time.Sleep(p.dialTime)
 		near, far := net.Pipe()
-		p.listener.Load().Admit(far, identity.Identity{})
+		p.listener.Load().Admit(far, principal.Identity{})
 		return outdating{near, &p.era, p.era.Load()}, nil
 	})
 	p.start()

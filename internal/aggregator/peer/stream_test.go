@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/listener"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 func TestAStreamKeepsOrderAndReplacesASilentConnection(t *testing.T) {
@@ -31,7 +31,7 @@ func TestAStreamKeepsOrderAndReplacesASilentConnection(t *testing.T) {
 		stream := NewStream(NewMesh(1, func(context.Context, uint64) (net.Conn, error) {
 			near, far := net.Pipe()
 			if dials++; dials > 1 { // Nobody reads the first.
-				listener.Admit(far, identity.Identity{})
+				listener.Admit(far, principal.Identity{})
 			}
 			return near, nil
 		}), "numbers", func(uint64, int) {})

@@ -13,7 +13,7 @@
 // A line's graph is fetched by the same path (graph.go), and joined in median.go.
 //
 // A member is silent if it has no point for that time, is quarantined, or gives no valid answer in 1.5 s. So is a JSON
-// reporter, and a collector of 0.4.0 or earlier. The median is then a range, which holds the whole committee's median whatever
+// reporter. The median is then a range, which holds the whole committee's median whatever
 // the silent would say. If most members are honest and answer, it is within what they measured. Liars cannot add a metric.
 // Up to 32 earlier committees fill in a moved line's past, unless they were evacuated.
 //

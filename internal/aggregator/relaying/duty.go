@@ -11,10 +11,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/relays"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // A Directory finds relays' committees. Relays ask every few seconds, so it looks at a committee's lines only after they have changed.
@@ -34,6 +34,7 @@ type committeeShares struct {
 // Duty returns a relay's. It leaves out the contents of the streams whose versions are held.
 func (d *Directory) Duty(head *state.Head, relay *relays.Relay, held []uint64) wire.RelayDuty {
 	duty := wire.RelayDuty{Nodes: relay.Nodes, Address: relay.Address, Removed: head.RemovedIndexes(), Renewed: head.RenewedAggregators(), Proof: head.Notices.Proof()}
+	duty.Terms = head.Relays.Terms[relay.Name]
 	for _, aggregator := range head.Aggregators {
 		if !aggregator.Merger {
 			duty.Aggregators = append(duty.Aggregators, aggregator.Address)
@@ -45,7 +46,8 @@ func (d *Directory) Duty(head *state.Head, relay *relays.Relay, held []uint64) w
 		version := xxhash.Sum64(fmt.Append(nil, id, head.Lineage, head.CommitteeRevisions(id.Committee).Duty, its))
 		stream := wire.RelayStream{StreamID: id, Version: version}
 		if _, has := slices.BinarySearch(held, version); !has {
-			stream.Members, stream.Lines = its, lines(head, relay, id)
+			stream.Members = its
+			stream.Lines, stream.NodeOf = lines(head, relay, id)
 		}
 		duty.Streams = append(duty.Streams, stream)
 	}
@@ -99,17 +101,25 @@ func sharesOf(head *state.Head, committee int) map[string][]relays.Share {
 	return byRelay
 }
 
-func lines(head *state.Head, relay *relays.Relay, id wire.StreamID) []string {
-	names := map[string]bool{}
+func lines(head *state.Head, relay *relays.Relay, id wire.StreamID) (names []string, nodeOf []int) {
+	positions, found := make(map[string]int, len(relay.Nodes)), map[string]int{}
+	for position, node := range relay.Nodes {
+		positions[node] = position
+	}
 	for _, epoch := range epochs(head, id.Committee) {
 		for _, line := range epoch.Committees[id.Committee].Lines {
-			its := head.Relays.Table.Of(epoch.Inventory.Place(line).Node)
+			node := epoch.Inventory.Place(line).Node
+			its := head.Relays.Table.Of(node)
 			if index := slices.Index(its, relay); index >= 0 && relays.ShareOf(index, len(its)) == id.Share {
-				names[epoch.Inventory.Name(line)] = true
+				found[epoch.Inventory.Name(line)] = positions[node]
 			}
 		}
 	}
-	return slices.Sorted(maps.Keys(names))
+	names = slices.Sorted(maps.Keys(found))
+	for _, name := range names {
+		nodeOf = append(nodeOf, found[name])
+	}
+	return names, nodeOf
 }
 
 // members includes those in quarantine, whose reports count again once they are released.
@@ -117,7 +127,7 @@ func members(head *state.Head, id wire.StreamID) (all []wire.RelayMember) {
 	for _, epoch := range epochs(head, id.Committee) {
 		for seat, number := range epoch.Committees[id.Committee].Members {
 			collector := epoch.Collectors[number]
-			who := identity.Identity{Role: identity.Collector, Name: collector.Name}
+			who := principal.Identity{Role: principal.Collector, Name: collector.Name}
 			if id.Share.Has(seat) && !collector.Retired && !head.IsRevoked(who) {
 				all = append(all, wire.RelayMember{Name: who.Name, Key: head.Pins[who.Name], Renewed: head.Renewals[state.RevocationKey(who)]})
 			}

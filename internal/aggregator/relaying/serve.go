@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/listener"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/relays"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -27,7 +28,7 @@ type Server struct {
 	Head func() *state.Head
 	// Ready reports whether this replica has caught up, and is not cut off.
 	Ready     func() bool
-	Revoked   func(identity.Identity) bool
+	Revoked   func(principal.Identity) bool
 	Directory *Directory
 }
 
@@ -48,7 +49,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (s *Server) answer(w http.ResponseWriter, r *http.Request) (body []byte, _ *wire.Refusal) {
 	who, _ := identity.Peer(*r.TLS)
 	name, isRelay := relays.HeldBy(who.Name)
-	if !isRelay || who.Role != identity.Collector {
+	if !isRelay || who.Role != principal.Collector {
 		return nil, wire.Refuse(0, http.StatusUnauthorized, "present a relay's certificate")
 	}
 	if !s.Ready() {

@@ -1,9 +1,7 @@
 package reports
 
 import (
-	"maps"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/state"
@@ -81,7 +79,7 @@ func (s *Store) Rest(key Key, needed func(committee int) bool) {
 		useful = useful || slot.seats != 0 && (!slot.spent || key.Window >= head.Decided()-wire.EvidenceWindows)
 	}
 	if !useful && key.Window < head.Decided()-head.Schedule.Horizon() {
-		delete(s.windows, key) // There can be thousands of them.
+		s.drop(key) // There can be thousands of them.
 	}
 }
 
@@ -172,9 +170,10 @@ func (s *Store) shed(head *state.Head, now time.Time) {
 		}
 		s.backlog = 0
 	}
-	for _, key := range s.keys() {
-		w := s.windows[key]
-		if !head.Schedule.Overdue(key.Window, now) || over(head, now, key.Window) || w.pulled {
+	last := lastOver(head, now)
+	for _, held := range s.inOrder() {
+		key, w := held.key, held.window
+		if overAmong(head, last, key.Window) || w.pulled || !head.Schedule.Overdue(key.Window, now) {
 			continue
 		}
 		if key.Window < head.Decided()-wire.EvidenceWindows { // Its own epoch may be folded, and must not stay unfolded for its sake.
@@ -201,9 +200,4 @@ func (s *Store) shed(head *state.Head, now time.Time) {
 			}
 		}
 	}
-}
-
-// keys returns the windows that are here, oldest first.
-func (s *Store) keys() []Key {
-	return slices.SortedFunc(maps.Keys(s.windows), func(a, b Key) int { return int(a.Window - b.Window) })
 }

@@ -125,8 +125,8 @@ func (s *Store) held(key Key, active *state.ActiveEpoch) *window {
 		for c, reports := range old.slots {
 			w.slots[c] = reports.relisted(old.activeEpoch.Committees[c].Lines, active.Committees[c].Lines)
 		}
-		delete(s.windows, former)
-		s.windows[key] = &w
+		s.drop(former)
+		s.keep(key, &w)
 		break
 	}
 	return s.windows[key]

@@ -38,7 +38,9 @@ type Store struct {
 	unfolds, neededUnfolds *rate.Limiter
 
 	mu      sync.Mutex
-	windows map[Key]*window
+	windows map[Key]*window // changed only by keep and drop
+	// sorted is nil, or has the windows in order. Most sweeps find the same hundreds as the last.
+	sorted []keyed
 	// collectors is indexed by collector id, and grows as needed.
 	collectors []account
 	// callers are those that have ever been heard here. In a large cluster they are few of the fleet.
@@ -58,6 +60,11 @@ type Store struct {
 type Key struct {
 	Window int64
 	Epoch  uint64
+}
+
+type keyed struct {
+	key Key
+	*window
 }
 
 type account struct {
@@ -114,8 +121,13 @@ func lastOver(head *state.Head, now time.Time) int64 {
 
 // over reports whether a window takes no more reports.
 func over(head *state.Head, now time.Time, window int64) bool {
+	return overAmong(head, lastOver(head, now), window)
+}
+
+// overAmong is over for a caller that has the lastOver already.
+func overAmong(head *state.Head, last, window int64) bool {
 	_, missed := head.FindMissed(window)
-	return window <= lastOver(head, now) && !missed
+	return window <= last && !missed
 }
 
 // Over returns the last window that can be reviewed.
@@ -341,9 +353,10 @@ func (s *Store) Sweep() (ended []Key) {
 		s.finals, s.finalsAt = [2]int64{s.finals[1], head.Final}, now
 	}
 	s.shed(head, now)
-	room, kept, oldest := evidenceRoom(head), 0, lastOver(head, now)-wire.EvidenceWindows+1
-	for _, key := range slices.Backward(s.keys()) {
-		w := s.windows[key]
+	room, kept, last := evidenceRoom(head), 0, lastOver(head, now)
+	oldest := last - wire.EvidenceWindows + 1
+	for _, held := range slices.Backward(s.inOrder()) {
+		key, w := held.key, held.window
 		entry, missed := head.FindMissed(key.Window)
 		w.unranked = w.unranked || entry.Unranked || w.pulled && w.ended.IsZero() && !missed
 		if w.final.IsZero() && head.LateFinal(key.Window) {
@@ -352,13 +365,13 @@ func (s *Store) Sweep() (ended []Key) {
 		// During a backlog, a storm's evidence must be gone before the next window's reports come.
 		crowds := len(head.Missed) > 0 && w.bytes > room && !w.final.IsZero() && now.Sub(w.final) > keptAtLeast
 		if crowds || gone(head, now, key.Window) || shelved(head, now, key.Window) {
-			delete(s.windows, key)
+			s.drop(key)
 		}
 		if !w.final.IsZero() || missed && !w.unranked {
 			kept += w.bytes
 			w.evidence = kept <= room
 		}
-		if key.Window > lastOver(head, now) {
+		if key.Window > last {
 			continue
 		}
 		if w.ended.IsZero() {
@@ -369,8 +382,8 @@ func (s *Store) Sweep() (ended []Key) {
 		if missed {
 			continue
 		}
-		if kept > room && (w.unranked || len(head.Missed) > 0) || now.Sub(w.ended) > keptAtLeast && (kept > room || key.Window < oldest) {
-			delete(s.windows, key)
+		if kept > room && (w.unranked || len(head.Missed) > 0) || (kept > room || key.Window < oldest) && now.Sub(w.ended) > keptAtLeast {
+			s.drop(key)
 		}
 	}
 	slices.Reverse(ended)
@@ -386,11 +399,30 @@ func (s *Store) account(collector uint32) *account {
 	return &s.collectors[collector]
 }
 
+func (s *Store) keep(key Key, w *window) { s.windows[key], s.sorted = w, nil }
+
+func (s *Store) drop(key Key) {
+	delete(s.windows, key)
+	s.sorted = nil
+}
+
+// inOrder returns the windows that are here, oldest first. The caller may drop some as it goes.
+func (s *Store) inOrder() []keyed {
+	if s.sorted == nil {
+		s.sorted = make([]keyed, 0, len(s.windows))
+		for key, w := range s.windows {
+			s.sorted = append(s.sorted, keyed{key, w})
+		}
+		slices.SortFunc(s.sorted, func(a, b keyed) int { return int(a.key.Window - b.key.Window) })
+	}
+	return s.sorted
+}
+
 func (s *Store) open(key Key, active *state.ActiveEpoch) *window {
 	w := s.held(key, active)
 	if w == nil {
 		w = &window{activeEpoch: active, slots: make([]slot, len(active.Committees))}
-		s.windows[key] = w
+		s.keep(key, w)
 	}
 	return w
 }

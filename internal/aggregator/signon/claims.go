@@ -13,7 +13,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 
 // Person is somebody whom the provider vouches for.
 type Person struct {
-	identity.Identity
+	principal.Identity
 	// Subject is the provider's own id of them, which never changes.
 	Subject string
 	// Grant is a secret for Provider.Recheck, or nil if the provider allows none.
@@ -83,9 +83,9 @@ func (c config) person(subject string, said claims) (Person, error) {
 		return Person{}, err
 	}
 	groups := groupsIn(said.find(c.GroupsClaim))
-	for _, role := range slices.Backward(identity.TokenRoles) {
+	for _, role := range slices.Backward(principal.TokenRoles) {
 		if slices.ContainsFunc(groups, func(group string) bool { return slices.Contains(c.Roles[role], group) }) {
-			return Person{Identity: identity.Identity{Role: role, Name: name}, Subject: subject}, nil
+			return Person{Identity: principal.Identity{Role: role, Name: name}, Subject: subject}, nil
 		}
 	}
 	switch {

@@ -13,8 +13,8 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // config is the file that docs/roles.md describes.
@@ -27,11 +27,11 @@ type config struct {
 	// Consoles are the redirect URIs that the provider knows.
 	Consoles []string `yaml:"consoles"`
 	// Roles lists the groups that give each role.
-	Roles       map[identity.Role][]string `yaml:"roles"`
-	NameClaim   string                     `yaml:"name_claim"`
-	GroupsClaim string                     `yaml:"groups_claim"`
-	Scopes      []string                   `yaml:"scopes"`
-	ValidFor    time.Duration              `yaml:"valid_for"`
+	Roles       map[principal.Role][]string `yaml:"roles"`
+	NameClaim   string                      `yaml:"name_claim"`
+	GroupsClaim string                      `yaml:"groups_claim"`
+	Scopes      []string                    `yaml:"scopes"`
+	ValidFor    time.Duration               `yaml:"valid_for"`
 }
 
 // A session with no refresh token outlives its holder's removal at the provider, so it may not be very long.
@@ -85,8 +85,8 @@ func (c config) check() error {
 		}
 	}
 	for role := range c.Roles {
-		if !role.Includes(identity.Reader) {
-			return fmt.Errorf("%q is no role: the roles are %v, each with a list of groups", role, identity.TokenRoles)
+		if !role.Includes(principal.Reader) {
+			return fmt.Errorf("%q is no role: the roles are %v, each with a list of groups", role, principal.TokenRoles)
 		}
 	}
 	return nil

@@ -13,7 +13,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // ErrWithdrawn says that a session must end. Any other failure of Recheck says nothing of its holder.
@@ -54,7 +54,7 @@ func encodeGrant(subject string, tokens *oauth2.Token) []byte {
 
 // Recheck asks whether the person with a Person.Grant still has a name and a role.
 // Whatever the error, it returns the grant for next time, since many providers take each only once.
-func (p *Provider) Recheck(ctx context.Context, who identity.Identity, granted []byte) ([]byte, error) {
+func (p *Provider) Recheck(ctx context.Context, who principal.Identity, granted []byte) ([]byte, error) {
 	var g grant
 	if err := json.Unmarshal(granted, &g); err != nil {
 		return granted, err

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/oauth2"
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -212,7 +212,7 @@ func afterOneRotation(t *testing.T, deliver func(http.ResponseWriter)) error {
 	_ = r.use(0, token) // It starts the check, which may outlast it.
 	for session := (state.Session{}); session.Checked.IsZero() || session.Checking; time.Sleep(10 * time.Millisecond) {
 		var open bool
-		if session, open = r.Head().Sessions[identity.SessionKey(token)]; !open {
+		if session, open = r.Head().Sessions[principal.SessionKey(token)]; !open {
 			t.Fatal("the first check ended the session")
 		}
 	}

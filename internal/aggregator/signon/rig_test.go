@@ -23,6 +23,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/aggregator/signon"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -98,7 +99,7 @@ roles: {reader: [staff], responder: [noc, /carrier/noc, 0760b6cf-170e], operator
 
 // at returns a client of one replica.
 func (r *rig) at(replica int, token string) *client.Client {
-	access := must.Get(folder.LoadClient(r.Dir, identity.Reader))
+	access := must.Get(folder.LoadClient(r.Dir, principal.Reader))
 	c := must.Get(client.New(client.Config{Addresses: access.Addresses[replica : replica+1], CA: access.CA, Token: token}))
 	r.t.Cleanup(c.Close)
 	return c

@@ -8,9 +8,9 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -57,7 +57,7 @@ func TestAnOperatorEndsOnePersonsSessionsAndTheRecordNamesBoth(t *testing.T) {
 	must.Do(r.use(0, again))
 	must.Do(operator.EndSessions(ctx, client.SessionsEnd{Everybody: true}))
 	r.refused(r.use(0, again), 401, "has ended")
-	must.Do(r.use(0, r.Token(identity.Reader)))
+	must.Do(r.use(0, r.Token(principal.Reader)))
 }
 
 func TestSigningOutEndsOnlyThatSession(t *testing.T) {
@@ -67,13 +67,13 @@ func TestSigningOutEndsOnlyThatSession(t *testing.T) {
 	must.Do(r.at(2, laptop).SignOut(t.Context()))
 	r.refused(r.use(0, laptop), 401, "has ended")
 	must.Do(r.use(0, phone))
-	r.refused(r.Client(identity.Reader).SignOut(t.Context()), 409, "not a session's")
+	r.refused(r.Client(principal.Reader).SignOut(t.Context()), 409, "not a session's")
 }
 
 func TestARevokedNameLosesItsSessionsAndGetsNoMore(t *testing.T) {
 	r := newRig(t, ownCA)
 	token := must.Get(r.signIn(bo(nil))).Token
-	r.Commit(&state.Revoke{Role: identity.Reader, Name: "bo@example.com"})
+	r.Commit(&state.Revoke{Role: principal.Reader, Name: "bo@example.com"})
 	r.refused(r.use(0, token), 401, "revoked")
 	r.refused(errOf(r.signIn(bo(nil))), 403, "revoked")
 }
@@ -82,7 +82,7 @@ func TestARevokedNameLosesItsSessionsAndGetsNoMore(t *testing.T) {
 func TestANameIsRevokedWhateverItsCapitals(t *testing.T) {
 	r, capitals := newRig(t, ownCA), bo(claims{"email": "Bo@Example.com"})
 	token := must.Get(r.signIn(capitals)).Token
-	r.Commit(&state.Revoke{Role: identity.Reader, Name: "bo@example.com"})
+	r.Commit(&state.Revoke{Role: principal.Reader, Name: "bo@example.com"})
 	r.refused(r.use(0, token), 401, "revoked")
 	r.refused(errOf(r.signIn(capitals)), 403, "revoked")
 	must.Get(r.signIn(cy))
@@ -99,7 +99,7 @@ func TestASessionHasATokensLeaseOnAReplicaThatIsCutOff(t *testing.T) {
 	r.refused(errOf(operator.Raw(ctx, "/v1/incidents?stale=true")), 503, "which tokens are revoked")
 
 	r.Replicas[2].Set(apitest.Recovering) // Its peers can tell it of revocations, but not of sessions.
-	must.Get(r.at(2, r.Token(identity.Operator)).Raw(ctx, "/v1/status"))
+	must.Get(r.at(2, r.Token(principal.Operator)).Raw(ctx, "/v1/status"))
 	r.refused(errOf(operator.Raw(ctx, "/v1/status")), 503, "which tokens are revoked")
 	r.refused(operator.Vouch(ctx, r.Replicas[2].Address), 403, "use an operator's token")
 }
@@ -109,7 +109,7 @@ func TestARetriedSignInReopensNoEndedSession(t *testing.T) {
 		t.Run(ended, func(t *testing.T) {
 			r, outcome := newRig(t, ownCA), make(chan error, 1)
 			must.Get(r.signIn(cy))
-			proof, operator := must.Get(r.visit(bo(nil))), r.at(0, r.Token(identity.Operator))
+			proof, operator := must.Get(r.visit(bo(nil))), r.at(0, r.Token(principal.Operator))
 			isOpen := func() bool {
 				return strings.Contains(string(must.Get(operator.Raw(t.Context(), "/v1/sessions"))), "bo@example.com")
 			}
@@ -129,12 +129,12 @@ func TestARetriedSignInReopensNoEndedSession(t *testing.T) {
 
 func TestRevokingANameEndsItsTokensOfEveryRole(t *testing.T) {
 	r := newRig(t, ownCA)
-	home, operator := must.Get(folder.LoadOperator(r.Dir)), r.Client(identity.Operator)
-	for _, revoked := range identity.TokenRoles {
-		for _, held := range identity.TokenRoles {
+	home, operator := must.Get(folder.LoadOperator(r.Dir)), r.Client(principal.Operator)
+	for _, revoked := range principal.TokenRoles {
+		for _, held := range principal.TokenRoles {
 			name := string(held + "-revoked-as-" + revoked)
-			token := must.Get(home.IssueTokenUntil(identity.Identity{Role: held, Name: name}, time.Time{}))
-			r.Commit(&state.Revoke{Role: identity.Collector, Name: name})
+			token := must.Get(home.IssueTokenUntil(principal.Identity{Role: held, Name: name}, time.Time{}))
+			r.Commit(&state.Revoke{Role: principal.Collector, Name: name})
 			must.Do(r.use(0, token))
 			must.Do(operator.Revoke(t.Context(), client.Revocation{Role: string(revoked), Name: name}))
 			r.refused(r.use(0, token), 401, "revoked")

@@ -10,6 +10,7 @@ import (
 	"github.com/oauth2-proxy/mockoidc"
 	"golang.org/x/oauth2"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -76,7 +77,7 @@ func TestStrangersAddNothingToTheLog(t *testing.T) {
 	wrong.Console = "https://other.test/"
 	r.refused(errOf(r.finish(wrong)), 403, "only for the consoles")
 	r.refused(errOf(r.at(0, "").BeginSignIn(t.Context(), "short")), 400, "challenge")
-	madeUp := identity.NewSession(identity.Identity{Role: identity.Operator, Name: "bo"}, r.Now().Add(time.Hour))
+	madeUp := identity.NewSession(principal.Identity{Role: principal.Operator, Name: "bo"}, r.Now().Add(time.Hour))
 	r.refused(r.use(0, madeUp), 401, "sign in again")
 	r.refused(r.at(0, madeUp).SignOut(t.Context()), 401, "sign in again")
 	if r.commands() > 0 {
@@ -151,7 +152,7 @@ func TestAProvidersOutageStopsOnlyNewSignIns(t *testing.T) {
 	r.Stall(11 * time.Hour)
 	for replica := range r.Replicas {
 		must.Do(r.use(replica, session.Token))
-		must.Do(r.use(replica, r.Token(identity.Reader)))
+		must.Do(r.use(replica, r.Token(principal.Reader)))
 	}
 	must.Do(r.at(2, session.Token).SignOut(t.Context()))
 }

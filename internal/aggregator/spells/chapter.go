@@ -15,7 +15,7 @@ import (
 	"errors"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // A chapter is chapterFormat, its first window, its number of windows, and two lists of entries, the first after its
@@ -93,7 +93,7 @@ func (d *decoder) number() int64 {
 
 // lines returns a set that lasts until the next call.
 func (d *decoder) lines() lineset.Set {
-	d.set, d.rest, d.err = d.set[:0].AppendDecoded(d.rest, placement.MaxLines)
+	d.set, d.rest, d.err = d.set[:0].AppendDecoded(d.rest, topology.MaxLines)
 	if d.err != nil {
 		d.set, d.rest = nil, nil
 	}

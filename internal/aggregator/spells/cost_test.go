@@ -6,14 +6,14 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestAReportOfLinesThatHaveAllMovedTakesLittleMoreThanItsRows(t *testing.T) {
 	const lines = 100_000
-	was := placement.SyntheticInventory(lines)
-	editor := placement.NewEditor(was)
+	was := topology.SyntheticInventory(lines)
+	editor := topology.NewEditor(was)
 	for id := range uint32(lines) {
 		at := was.Place(id)
 		at.Node += "-renamed"
@@ -37,7 +37,7 @@ func TestAReportOfLinesThatHaveAllMovedTakesLittleMoreThanItsRows(t *testing.T) 
 // The heap is weighed between windows, so the result does not depend on when the garbage collector runs.
 func TestAReportTakesNoMoreMemoryForEachStorm(t *testing.T) {
 	const lines, budget = 50_000, 24
-	inventory, random := placement.SyntheticInventory(lines), rand.New(rand.NewPCG(1, 2))
+	inventory, random := topology.SyntheticInventory(lines), rand.New(rand.NewPCG(1, 2))
 	r := found(t, inventory, 3)
 	for range 16 {
 		decide(t, r, inventory.ActiveIDs()[random.IntN(lines/10):], nil, nil)

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -182,7 +182,7 @@ func TestEachLeaderGoesOnWhereTheLastStoppedAndReportsThenReadNoOldWindow(t *tes
 func TestEverySpellOfManyLinesIsCountedOnce(t *testing.T) {
 	t.Parallel()
 	const lines, windows = 2*neighbours + 100, 20
-	r, random, want := found(t, placement.SyntheticInventory(lines), 9), rand.New(rand.NewPCG(1, 1)), map[string]int64{}
+	r, random, want := found(t, topology.SyntheticInventory(lines), 9), rand.New(rand.NewPCG(1, 1)), map[string]int64{}
 	for range windows {
 		faulty := slices.DeleteFunc(r.Head().Current.Inventory.ActiveIDs(), func(uint32) bool { return random.IntN(2) == 0 })
 		for _, line := range faulty {

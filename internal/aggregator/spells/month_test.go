@@ -8,9 +8,9 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -44,7 +44,7 @@ func (c *carrier) next() state.Trouble {
 // aMonth also has 1,000 lines moved a day, and 3,000 silences. To be quick to make, it repeats a few
 // chapters, and has windows only for its last hour, which has no chapter yet.
 func aMonth(b *testing.B) (_ *statetest.Replica, bytes int) {
-	lines := placement.SyntheticInventory(carrierLines)
+	lines := topology.SyntheticInventory(carrierLines)
 	r, c := found(b, lines, 1700), carrier{Rand: rand.New(rand.NewPCG(1, 1))}
 	decide(b, r, nil, nil, nil)
 	r.Must(b, &state.Lose{Through: first + month - state.ChapterWindows})
@@ -101,7 +101,7 @@ func BenchmarkAMonthOfTwoMillionLines(b *testing.B) {
 }
 
 func BenchmarkAReportOfStorms(b *testing.B) {
-	lines := placement.SyntheticInventory(carrierLines)
+	lines := topology.SyntheticInventory(carrierLines)
 	r, random := found(b, lines, 1700), rand.New(rand.NewPCG(1, 2))
 	for range 5 {
 		decide(b, r, lines.ActiveIDs()[random.IntN(carrierLines/2):], nil, nil)

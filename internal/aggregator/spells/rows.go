@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/paged"
 )
 
@@ -31,7 +31,7 @@ func (c *column) add(row uint32, more int64) {
 
 // A placeColumn has a place for each line. It takes nothing where a page of lines are at their present ones.
 type placeColumn struct {
-	now     *placement.Inventory
+	now     *topology.Inventory
 	departs paged.List[uint32]
 }
 
@@ -59,7 +59,7 @@ type lineRows struct {
 
 type lineAt struct{ line, place uint32 }
 
-func newLineRows(names *placement.Inventory) *lineRows {
+func newLineRows(names *topology.Inventory) *lineRows {
 	lines := names.Len()
 	return &lineRows{lines: uint32(lines), hasRow: lineset.NewBitmap(lines), hasUsual: lineset.NewBitmap(lines), firstPlace: placeColumn{now: names}}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // timedSilence is a silence's place, and when it was in force during a period.
@@ -27,7 +27,7 @@ type pickedSilence struct {
 }
 
 // indexSilences leaves out those that cover a line only for so long.
-func indexSilences(all []incident.Silence, period span, names *placement.Inventory, labels *facts.Table) (_ silenceIndex, picked []pickedSilence) {
+func indexSilences(all []incident.Silence, period span, names *topology.Inventory, labels *facts.Table) (_ silenceIndex, picked []pickedSilence) {
 	index := silenceIndex{}
 	for _, s := range all {
 		timed := timedSilence{place: s.Place}
@@ -49,7 +49,7 @@ func indexSilences(all []incident.Silence, period span, names *placement.Invento
 }
 
 // pickedLines has retired lines too, and those that have left the silence's place.
-func pickedLines(s incident.Silence, names *placement.Inventory, labels *facts.Table) lineset.Set {
+func pickedLines(s incident.Silence, names *topology.Inventory, labels *facts.Table) lineset.Set {
 	var lines lineset.Set
 	if s.Place.Line == "" {
 		lines = lineset.Select(names.Len(), func(at int) uint64 { return ^uint64(0) >> max(0, 64*at+64-names.Len()) })

@@ -14,6 +14,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -26,7 +27,7 @@ const (
 
 var schedule = wire.Schedule{Window: 10 * time.Second}
 
-func found(t testing.TB, lines *placement.Inventory, collectors int) *statetest.Replica {
+func found(t testing.TB, lines *topology.Inventory, collectors int) *statetest.Replica {
 	rule := must.Get(placement.Synthetic(lines.Len(), collectors, 3, placement.Key{})).Rule
 	return statetest.New(t, schedule, must.Get(placement.NewEpoch(lines, placement.SyntheticCollectors(collectors), rule, placement.Key{})), first)
 }
@@ -63,7 +64,7 @@ func newStory(t *testing.T, seed uint64) *story {
 	for line := range 16 {
 		s.places[fmt.Sprint("L", line)] = s.anyPlace()
 	}
-	s.Replica = found(t, must.Get(placement.ReadInventory(strings.NewReader(s.file()), nil)), 3)
+	s.Replica = found(t, must.Get(topology.ReadInventory(strings.NewReader(s.file()), nil)), 3)
 	return s
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/paged"
 )
@@ -29,7 +29,7 @@ func (t Times) total() int64 { return t.Healthy + t.Faulty + t.Unmeasured + t.Si
 type tally struct {
 	period   span
 	schedule wire.Schedule
-	names    *placement.Inventory // has every line and place of the period
+	names    *topology.Inventory // has every line and place of the period
 	silences silenceIndex
 	picked   []pickedSilence
 	// ofNamed has what silencedLine has returned of late.
@@ -93,7 +93,7 @@ type pastStay struct {
 }
 
 // newTally starts with the lines of the period's first window.
-func newTally(q Query, schedule wire.Schedule, first, names *placement.Inventory, silences []incident.Silence, labels *facts.Table) *tally {
+func newTally(q Query, schedule wire.Schedule, first, names *topology.Inventory, silences []incident.Silence, labels *facts.Table) *tally {
 	t := &tally{
 		period: q.period(), schedule: schedule, names: names, only: q.Within.Line, lines: make([]line, names.Len()),
 		queues: make([][]spell, names.Len()/neighbours+1), retired: map[string]uint32{}, placeOf: placeColumn{now: names},

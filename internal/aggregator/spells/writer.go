@@ -7,6 +7,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -117,7 +118,7 @@ func (w *writer) event(numbers ...int64) {
 }
 
 func (w *writer) enter(epoch *placement.Epoch) {
-	change := placement.CompareLines(w.epoch.Inventory, epoch.Inventory)
+	change := topology.Compare(w.epoch.Inventory, epoch.Inventory)
 	for _, line := range change.LinesRetired {
 		w.event(retired, int64(line))
 	}

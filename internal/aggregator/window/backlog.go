@@ -70,15 +70,26 @@ func (b *backlog) listWaits(t *tally, now time.Time) bool {
 	return waited < listPatience && t.expectant
 }
 
+// wasShed reports whether a window is missed only because [liveTallies.sheds] gave up its list.
+// No outage excuses an absent collector, so that list has the next turn and ends with it, as it would have with a last call.
+func wasShed(missed state.MissedWindow, at func(window int64) moment) bool {
+	return !missed.Unranked && !missed.Addendum && !at(missed.Window).interrupted()
+}
+
 // step steps the missed windows' tallies, and starts the next batch of turns once the last is over.
 func (all *missedTallies) step(head *state.Head) {
 	at, members, voters := all.moments(head, true), state.IDs(head.Aggregators), all.Voters()
 	all.word.backlog.resume(head, at(head.Schedule.LastClosed(all.Clock.Now())+1).resumed) // The word may be from before an outage.
 	m := at(head.Decided() + 1)
 	yielding := all.liveNeedsRoom(head, m)
+	givesWay := func() bool { // One window's step can take a second, so a set may have come due since.
+		yielding = yielding || all.setHasTheWay(m.resumed)
+		return yielding
+	}
 	var due []int64
 	var ordinary, extra batch
 	var weak, uncommitted int
+	idle := make([]int64, 0, len(all.parked)) // These can be due only for an ordinary turn.
 	for _, missed := range head.Missed {
 		key := keyOf(head, missed.Window)
 		t := all.windows[key]
@@ -88,12 +99,14 @@ func (all *missedTallies) step(head *state.Head) {
 			t = all.tally(head, t.key)
 		}
 		if t == nil || t.phase < resting {
-			if all.unasked[missed.Window].ripe(m.now) || all.parkedIsDue(head, missed.Window, m.now) {
+			if all.unasked[missed.Window].ripe(m.now) {
 				due = append(due, missed.Window)
+			} else {
+				idle = append(idle, missed.Window)
 			}
 			continue
 		}
-		if yielding && t.phase != pulling { // Beside a dead committee there is a whole horizon of them.
+		if t.phase != pulling && givesWay() { // Beside a dead committee there is a whole horizon of them.
 			continue
 		}
 		if t.phase == pulling {
@@ -108,10 +121,11 @@ func (all *missedTallies) step(head *state.Head) {
 			t.dropWeak()
 		}
 		t = all.conclude(head, t)
-		t.overstayed = t.thorough && !missed.Addendum && !all.word.backlog.listWaits(t, m.now)
+		hadItsTurn := t.phase == resting && !t.turnAt.IsZero() && t.undecided >= linesAtOnce && wasShed(missed, at)
+		t.overstayed = hadItsTurn || t.thorough && !missed.Addendum && !all.word.backlog.listWaits(t, m.now)
 		weak, uncommitted = weak+t.weakLines(), uncommitted+t.found()
 		switch {
-		case t.phase == resting && !t.over && (!t.dueAt.After(m.now) || all.unasked[missed.Window].ripe(m.now)):
+		case t.phase == resting && !t.over && !hadItsTurn && (!t.dueAt.After(m.now) || all.unasked[missed.Window].ripe(m.now)):
 			due = append(due, missed.Window)
 		case t.phase == pulling && t.extra:
 			extra.add(t)
@@ -120,15 +134,16 @@ func (all *missedTallies) step(head *state.Head) {
 		}
 		all.park(head, t, missed)
 	}
-	if yielding {
+	if givesWay() {
 		return
 	}
 	all.proposeMissedLists(head)
-	if uncommitted > linesPerBatch {
+	if uncommitted > linesPerBatch || givesWay() {
 		return
 	}
 	if ordinary.windows == 0 {
-		all.sortByWait(head, due)
+		due = append(due, slices.DeleteFunc(idle, func(window int64) bool { return !all.parkedIsDue(head, window, m.now) })...)
+		all.sortByWait(head, due, at)
 		ordinary = all.beginTurns(head, due, batch{}, false, at)
 	}
 	// A batch may wait seconds for collectors, and reports that are at hand must not. Their turns take the room that it leaves.
@@ -154,7 +169,7 @@ func (all *missedTallies) park(head *state.Head, t *tally, missed state.MissedWi
 		return
 	}
 	if len(t.doubtful()) == missed.Narrowed() && !t.scattered {
-		all.parked[missed.Window] = turns{missedAt: t.missedAt, turnAt: t.turnAt, dueAt: t.dueAt}
+		all.parked[missed.Window] = turns{missedAt: t.missedAt, turnAt: t.turnAt, dueAt: t.dueAt, metSilence: t.metSilence}
 		delete(all.windows, t.key)
 	}
 }
@@ -188,8 +203,13 @@ func (all *missedTallies) liveNeedsRoom(head *state.Head, next moment) bool {
 	return linking || next.now.After(next.closed.Add(-lull/3)) && next.now.Before(next.start.Add(lull))
 }
 
-// sortByWait puts first the windows that are ending, then those that have waited longest, and of those the oldest.
-func (all *missedTallies) sortByWait(head *state.Head, due []int64) {
+func (all *missedTallies) setHasTheWay(resumed time.Time) bool {
+	head, _ := all.Store.Watch()
+	return HasTheWay(head, all.Clock.Now(), resumed)
+}
+
+// sortByWait puts first the windows that are ending or were shed, then those that have waited longest, and of those the oldest.
+func (all *missedTallies) sortByWait(head *state.Head, due []int64, at func(window int64) moment) {
 	place := func(window int64) int64 {
 		turns := all.parked[window]
 		if t := all.windows[keyOf(head, window)]; t != nil && t.ending {
@@ -197,9 +217,12 @@ func (all *missedTallies) sortByWait(head *state.Head, due []int64) {
 		} else if t != nil && t.phase >= resting {
 			turns = t.turns
 		}
+		if missed, _ := head.FindMissed(window); turns.turnAt.IsZero() && wasShed(missed, at) {
+			return math.MinInt64
+		}
 		return turns.turnAt.UnixMilli()
 	}
-	slices.SortStableFunc(due, func(a, b int64) int { return cmp.Compare(place(a), place(b)) })
+	slices.SortFunc(due, func(a, b int64) int { return cmp.Or(cmp.Compare(place(a), place(b)), cmp.Compare(a, b)) })
 }
 
 // beginTurns adds to a batch the first windows that fit, and returns it. An empty one takes a window of any size.

@@ -44,7 +44,8 @@ func (t *tally) unanswered(m moment, commits *lane) time.Duration {
 	return m.now.Sub(commits.began)
 }
 
-// Unanswered returns for how long most voters have kept a late list waiting past its cutoff. It is 0 in a storm, whose views hold up their answers.
+// Unanswered returns for how long most voters have kept a late list waiting past its cutoff. It is 0 in a storm, whose views hold up their answers,
+// and beside a list of so many lines that any leader would be slow with it.
 func (n *Node) Unanswered() time.Duration { return time.Duration(n.unanswered.Load()) }
 
 // live returns the accounts of the holders to go by, and whether all have answered the last call.
@@ -145,7 +146,7 @@ func (t *tally) owner(m moment, committee int) *account {
 
 // notePace notes how far the views have come. A committee is accounted for by a view, or by its owner's word that the rush is over.
 func (t *tally) notePace(m moment) {
-	var all, deserted, viewed, accounted, seats, merged, known int
+	var all, deserted, viewed, accounted, seats, merged, known, atHand int
 	for i := range t.committees {
 		c := &t.committees[i]
 		owner := t.owner(m, i)
@@ -155,9 +156,13 @@ func (t *tally) notePace(m moment) {
 			deserted++
 		}
 		all, viewed, seats, merged = all+1, viewed+min(1, count(c.merged)), seats+count(c.counted), merged+count(c.merged)
+		atHand += count(c.atHand() | c.merged)
 		if known += count(c.known | c.merged); c.merged != 0 || owner != nil && owner.over {
 			accounted++
 		}
+	}
+	if 50*(atHand-t.grownTo) > seats {
+		t.grewAt, t.grownTo = m.now, atHand
 	}
 	if t.mostAt.Before(m.start) && (2*accounted >= all-deserted && 10*accounted > all || 10*viewed >= all && m.now.Sub(m.start) >= longPatience) {
 		t.mostAt = later(m.now, m.start)
@@ -175,6 +180,10 @@ func (t *tally) notePace(m moment) {
 		t.backAt = later(m.now, m.start)
 	}
 }
+
+// returning reports whether the reports of a fleet that is back from an outage are still coming in. To ask for the rest would
+// have every owner take and merge them all. Liars can keep that up for a few seconds, and never beyond the last call.
+func (t *tally) returning(m moment) bool { return m.justResumed() && m.now.Sub(t.grewAt) < repeat/2 }
 
 // beyond returns a time a little after the given one, in proportion to the wait so far. If that has not come yet, it is the cutoff.
 func (m moment) beyond(reached time.Time) time.Time {

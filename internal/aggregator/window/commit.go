@@ -158,7 +158,7 @@ func (all *liveTallies) proposeLateLists(head *state.Head) {
 	var proposed, finishing []*tally
 	for window := range head.LiveLists {
 		t := all.windows[keyOf(head, window)]
-		if t.phase == missing {
+		if t.phase == missing || t.shed {
 			commands = append(commands, &state.Miss{Window: window})
 			continue
 		}

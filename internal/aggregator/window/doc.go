@@ -92,6 +92,9 @@
 // cutoff. Any other list ends at its cutoff, whoever is absent. If it still needs a report, its window is missed from then on,
 // and further alerts go into its addendum. So do those of a list that [backlog.listWaits] gives up on.
 //
+// A list of 500,000 undecided lines or more that is still open at its deadline is missed too, so that no set waits for its steps.
+// Unless an outage came first, it has the next turn and ends with it, whoever is absent.
+//
 // Missed windows have goroutines of their own, on the leader and on each holder. They take turns, oldest first:
 // one at a time, or a few if they have under 500,000 lines between them. No
 // turn starts around a close, or while a live set waits for collectors that are linking again. In a turn:
@@ -110,7 +113,7 @@
 //
 // Of the windows that are over a day old, only the first few take turns. The rest wait on shelves: see shelves.go.
 //
-// Collectors of 0.4.0 and JSON reporters send their whole backlog unasked, oldest first. An aggregator keeps what fits
+// Reporters that answer no pulls, such as those in JSON, send their whole backlog unasked, oldest first. An aggregator keeps what fits
 // its budget, and has the rest sent again later.
 //
 // # The states of a window

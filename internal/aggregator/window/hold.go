@@ -149,6 +149,10 @@ func (all *holders) step(head *state.Head) time.Duration {
 			}
 			continue
 		}
+		if key.Window > head.Decided() && head.Schedule.Overdue(key.Window, now) { // It is about to be deferred, and its views would hold up the live ones.
+			delete(all.windows, key)
+			continue
+		}
 		m, before := at(key.Window), h.phase
 		held, copies := all.Reports.HeldAndCopies(key, h.activeEpoch)
 		todo := h.step(m, h.reveal(held, copies))

@@ -320,11 +320,14 @@ func mostlyBack(reports, seats int) bool { return seats > 0 && 20*reports >= 19*
 // expected returns how many reports would come here at the usual turnout. If that was none, nothing is known of who is alive.
 func (h *holder) expected() int { return int(cmp.Or(h.usual, 1) * float64(h.seats)) }
 
-// turnout returns the share that came of the reports that could have.
+// turnout returns the share that came of the reports that could have. A storm's are no longer held by the cutoff, so those that it has seen count too.
 func (h *holder) turnout(held []uint64) float64 {
 	got, all := h.received(held)
 	if all == 0 {
 		return 1
+	}
+	if len(h.arrivals.samples) > 0 {
+		got = max(got, h.arrivals.total())
 	}
 	return float64(got) / float64(all)
 }

@@ -124,6 +124,9 @@ func (all *liveTallies) take(d delivered) {
 		all.handover.forward(d)
 	case unfinished(head, key):
 		t := all.tally(head, key)
+		if all.sheds(head, t) { // Its turn asks again.
+			return
+		}
 		if !missed {
 			all.Reports.Adopt(key, t.activeEpoch, d.Delivery.Reports)
 		}
@@ -149,7 +152,7 @@ func (all *liveTallies) step(head *state.Head) time.Duration {
 		if r := t.step(m, members, voters); r != nil {
 			all.broadcast(head, note{Request: r})
 		}
-		unanswered, calm = max(unanswered, t.unanswered(m, &all.lateLists)), calm && t.calm()
+		unanswered, calm = max(unanswered, t.unanswered(m, &all.lateLists)), calm && t.calm() && t.undecided < linesAtOnce
 		all.backlog.noteAway(t, m)
 		if t.misses(m) {
 			t.phase = missing
@@ -169,7 +172,7 @@ func (all *liveTallies) step(head *state.Head) time.Duration {
 	}
 	all.proposeSets(head, overtaken)
 	for window := range head.LiveLists {
-		if t := all.tally(head, keyOf(head, window)); all.catchUp(t, false) {
+		if t := all.tally(head, keyOf(head, window)); !all.sheds(head, t) && all.catchUp(t, false) {
 			advance(t)
 		}
 	}
@@ -181,6 +184,21 @@ func (all *liveTallies) step(head *state.Head) time.Duration {
 	pause = min(pause, all.tryLog(head, now))
 	all.tellSilences(all.backlog.silences)
 	return pause
+}
+
+// sheds reports whether an open list is to be left to the missed windows' goroutine, since it is large and past its deadline.
+// No haste can save it, and its steps would take so long that the next sets lacked their reports too.
+func (all *liveTallies) sheds(head *state.Head, t *tally) bool {
+	window := t.key.Window
+	overdue := window <= head.Decided() && head.Schedule.Overdue(window, all.Clock.Now())
+	if t.shed || t.phase > open || !overdue || !all.leading() {
+		return t.shed
+	}
+	if t.phase < open {
+		t.undecided, _ = all.Store.CountUndecided(window) // catchUp gives the error.
+	}
+	t.shed = t.undecided >= linesAtOnce
+	return t.shed
 }
 
 // giveWay shortens the wait of the windows that an outage interrupted, since one that closed at a later time is ready.

@@ -82,6 +82,7 @@ func (n *Node) leadMissed(ctx context.Context) {
 	defer unwind.Wait(all.commits)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
+	var pruned *state.Head // A day's outage parks thousands of windows, and most passes have the same head as the last.
 	for {
 		head, changed := all.takeHandover()
 		leading := all.leading()
@@ -89,7 +90,10 @@ func (n *Node) leadMissed(ctx context.Context) {
 			// A tally lasts one reign once it has rested. Another leader may have done its work since.
 			return !unfinished(head, key) || t.phase >= resting && (!leading || t.reign != all.reign)
 		})
-		maps.DeleteFunc(all.parked, func(window int64, _ turns) bool { return !leading || !takesReports(head, window) })
+		if !leading || head != pruned {
+			maps.DeleteFunc(all.parked, func(window int64, _ turns) bool { return !leading || !takesReports(head, window) })
+			pruned = head
+		}
 		maps.DeleteFunc(all.unasked, func(window int64, _ unasked) bool { return !leading || !takesReports(head, window) })
 		timer.Stop()
 		if leading && len(head.Missed)+len(head.Shelves) > 0 {

@@ -19,9 +19,14 @@ type absence struct {
 }
 
 // absences lists the mergers that are silent for the next set. It needs n.mu.
+//
+// A replica that has just started leaves out those that have yet to find it. After an outage that is all of them,
+// and each would stand in for all the others, in the first windows and the next.
 func (n *Node) absences(head *state.Head, now time.Time) (absent []absence) {
 	for _, a := range head.Aggregators {
-		if last := n.peers[a.ID]; a.Merger && n.silent(last, head, head.Decided()+1, now) {
+		last := n.peers[a.ID]
+		unmet := last.at.IsZero() && now.Sub(n.started) < Outage
+		if a.Merger && !unmet && n.silent(last, head, head.Decided()+1, now) {
 			absent = append(absent, absence{a.ID, last.epoch, last.at, last.decided})
 		}
 	}

@@ -196,6 +196,7 @@ func TestAListWaitsUntilTheHorizonForASeatThatMayHaveItsReport(t *testing.T) {
 
 // The leader is elected again while the first window's late alerts, which fill a batch, are on their way to the log.
 func TestAStormsBacklogOutlastsAnElectionOfTheSameLeader(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	scenarioOf(t, 1000+linesPerBatch/committees, tenSeconds, 45*time.Second, func(t *testing.T, r *rig) {
 		var storm fdr.Report
@@ -217,6 +218,7 @@ func TestAStormsBacklogOutlastsAnElectionOfTheSameLeader(t *testing.T) {
 
 // Reporters send the newest first, and then the others one at a time. Three of committee 0 hide, and are quick, as is one honest seat.
 func TestWeakFaultsWaitForReportersThatAreSlowWithTheirBacklog(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	weak := fdr.Report{Lines: []uint32{5}, P: []fdr.P{must.Get(fdr.ParseP(1e-8))}}
 	for _, each := range []time.Duration{300 * ms, 3 * time.Second} {

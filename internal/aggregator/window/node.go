@@ -32,6 +32,7 @@ type Store interface {
 	Watch() (*state.Head, <-chan struct{})
 	Set(window int64) (*wire.Set, error)
 	Undecided(window int64) ([]uint32, error)
+	CountUndecided(window int64) (int, error)
 	LateAlerts(window int64) (*wire.LateList, error)
 }
 

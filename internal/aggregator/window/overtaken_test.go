@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // A window closes shortly before an outage ends. The whole fleet reports the next one on time, and this one only afterwards.
 func TestAWindowThatClosedJustBeforeAnOutageEndedIsNotDeferredForALaterOne(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for ends := 2 * time.Second; ends < 8*time.Second; ends += time.Second {
 		for _, behind := range []time.Duration{time.Second, 30 * time.Second} {

@@ -104,10 +104,7 @@ func ascending(alerts []wire.Alert, limit int) []wire.Alert {
 	if len(alerts) == 0 {
 		return nil
 	}
-	lines := lineset.NewBitmap(limit)
-	for _, alert := range alerts {
-		lines.Add(alert.Line)
-	}
+	lines := linesOf(alerts, limit)
 	sorted, places := make([]wire.Alert, len(alerts)), lines.Positions()
 	last := 0
 	for _, alert := range alerts {

@@ -82,6 +82,9 @@ type tally struct {
 	// mostAt is when most committees were accounted for, halfAt when most seats had reported, and turnedOutAt when views had four fifths.
 	// backAt is when they had nearly all, and viewedAt when they had four fifths and each committee had one.
 	mostAt, halfAt, turnedOutAt, backAt, viewedAt time.Time
+	// grewAt is when holders had last told of a fiftieth more of the seats, which made grownTo.
+	grewAt  time.Time
+	grownTo int
 	// steppedAt, requestedAt and calledAt are the times of the last step, the last request and the last call.
 	steppedAt, requestedAt, calledAt time.Time
 	// unansweredAt is the last step at which most voters owed an answer, and deafAt the last at which most were silent.
@@ -90,14 +93,16 @@ type tally struct {
 	endedAt time.Time
 	turns
 
-	// inSet and listed count the alerts of the set, and the late ones that the log has.
-	inSet, listed int
+	// inSet and listed count the alerts of the set, and the late ones that the log has. undecided counts the lines that the set left so.
+	inSet, listed, undecided int
 	// graded counts the alerts of a storm's set by strength. No committee lists those as weak.
 	graded map[wire.Strength]int
 	// settled says that this node has proposed none since it looked, and proposing that its commit is under way.
 	settled, proposing bool
 	// late has the clear faults that are not among those, and admitted the weak lines that may join them all.
 	late, admitted []wire.Alert
+	// shed says that the live windows' goroutine has left it, and has it marked as missed.
+	shed bool
 	// ranked says that nothing has changed since admitted was worked out.
 	ranked bool
 	// reign is the last in which the tally was settled.

@@ -35,6 +35,8 @@ type turns struct {
 	insistent bool
 	// ending says that nothing more is waited for. Any further turn only tidies up, and comes first. over says that none is left.
 	ending, over bool
+	// metSilence says that the last one heard nothing from some committee that it needed.
+	metSilence bool
 }
 
 func (t *tally) beginTurn(m moment, b *backlog) *request {
@@ -101,7 +103,8 @@ func (t *tally) endTurn(m moment, b *backlog) {
 	t.rankWeak()
 	t.scattered = false
 	skimmed := false
-	t.expectant = false
+	afterSilence := t.metSilence
+	t.expectant, t.metSilence = false, false
 	for i := range t.committees {
 		c, held := &t.committees[i], uint64(0)
 		for _, a := range t.holders {
@@ -109,7 +112,11 @@ func (t *tally) endTurn(m moment, b *backlog) {
 		}
 		c.split, c.fetching = t.needs(i) && majority(held, c.counted) && !c.covers(held), false
 		t.scattered, skimmed = t.scattered || c.split, skimmed || t.needs(i) && (t.byOwners || !c.wanted)
+		if afterSilence && t.needs(i) { // Parking forgets who had answered, and must not hide the first of a committee to come back.
+			c.turned = true
+		}
 		t.expectant = b.comingBack(i, c, m.now) && t.needs(i) || t.expectant
+		t.metSilence = t.metSilence || t.needs(i) && c.answered == 0
 	}
 	clear(t.holders)
 	t.thorough = !t.scattered && !skimmed

@@ -66,7 +66,7 @@ func (t *tally) manyOrphans(m moment) bool {
 // wants lists the committees to ask for. news are those that no request has asked for yet. lacking
 // says that the phase has reason to go on, and mendable that holders have what would make a better view.
 func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants, news []want, lacking, mendable bool) {
-	overdue := !m.now.Before(lastCall) || m.now.Sub(m.start) >= longPatience
+	overdue := !m.now.Before(lastCall) || m.now.Sub(m.start) >= longPatience && !t.returning(m)
 	manyOrphans := t.manyOrphans(m)
 	for i := range t.committees {
 		c := &t.committees[i]

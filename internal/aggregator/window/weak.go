@@ -143,7 +143,14 @@ func (t *tally) clearStrength() wire.Strength {
 }
 
 // levelOf returns the lowest level that an alert of some strength can have had.
-func levelOf(s wire.Strength) fdr.LogE { return (fdr.E(s.Value()) * fdr.One).LogE() }
+func levelOf(s wire.Strength) fdr.LogE { return lowestLevels[s] }
+
+var lowestLevels = func() (levels [256]fdr.LogE) {
+	for s := range levels {
+		levels[s] = (fdr.E(wire.Strength(s).Value()) * fdr.One).LogE()
+	}
+	return levels
+}()
 
 // dropWeak frees the weak lines. Nothing more is ranked until the tally starts afresh.
 func (t *tally) dropWeak() {

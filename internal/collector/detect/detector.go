@@ -32,7 +32,7 @@
 //
 // # Finer thresholds
 //
-// docs/detection.md has the rules as an operator meets them. It leaves out these:
+// docs/reference/detection.md has the rules as an operator meets them. It leaves out these:
 //
 //   - An alert for partial loss ends after four of the usual gaps between losses. The line is healthy after about 20.
 //   - After two outages within 5 minutes, or three that are each within about 200 polls, a line is blind for 2 to 10 of the gaps between them.

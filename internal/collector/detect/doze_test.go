@@ -191,6 +191,7 @@ func TestLookingAtDozingSeriesChangesNothing(t *testing.T) {
 }
 
 func TestAChangeWakesASeriesAndLosesNothingOfIt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	p := dozingPlant(t, 10, false)
 	m := p.metrics[0]

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -54,8 +53,8 @@ func TestAFarOffGaugeIsNotHealthyBetweenSlowPolls(t *testing.T) {
 	}
 }
 
-// A report has a p-value or none. This one alerts beside many other faults, so it is sent, and by itself it reads healthy.
-func TestKnownIssueAFarOffGaugeWithASuspectPValueCanReadHealthy(t *testing.T) {
+// A p-value that is short of an alert would read healthy, unless many other lines were faulty.
+func TestAFarOffGaugeIsBlindUntilItAlerts(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, 100, Config{})
 	b.metric, b.random = "rtt_ms", rand.New(rand.NewPCG(7, 9))
@@ -70,5 +69,9 @@ func TestKnownIssueAFarOffGaugeWithASuspectPValueCanReadHealthy(t *testing.T) {
 			weak++
 		}
 	}
-	knownbug.Shows(t, weak > 0, "a delay of four times its level is neither blind nor an alert in %d windows", weak)
+	if weak > 0 {
+		t.Errorf("a delay of four times its level is neither blind nor an alert in %d windows", weak)
+	}
+	b.alert = alertAt
+	b.alerting(10, fault)
 }

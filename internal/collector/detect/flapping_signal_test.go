@@ -4,9 +4,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestSignalsThatFlapToZeroInTheirWarmUpDeafenNoOtherLine(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		b := newBench(t, 100, Config{})

@@ -30,6 +30,7 @@ func TestTrafficThatHasGrownDuringAFallIsRepaired(t *testing.T) {
 }
 
 func TestTrafficThatComesBackHigherThanItCanHaveGrownAlertsOnlyIfARiseIsBad(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for windows, back := range map[int]float64{20: 1.5, 2000: 3} {
 		b, s := afterAFall(t, Config{}, windows, back)

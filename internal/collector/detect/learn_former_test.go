@@ -3,10 +3,13 @@ package detect
 import (
 	"math"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // Two busy polls in a row make the present level a former one. The baseline then wanders, and soon seems to go back to it.
 func TestNoisyTrafficNeverTakesASpikeForItsLevel(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const lines, perSecond = 300, 1e5
 	b := newBench(t, lines, Config{})

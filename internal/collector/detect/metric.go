@@ -74,7 +74,8 @@ type metric struct {
 	tails  [2]tails
 	scaled [2]tails // see weigh_scale.go
 	common
-	doubled, warnedOfDoubles                  bool // see read_doubled.go
+	reorderedIn                               int64 // the last window to get a sample that was older than its series' newest
+	doubled, warnedOfDoubles                  bool  // see read_doubled.go
 	warned, warnedOfKind, warnedOfStop, shown bool
 }
 

@@ -134,6 +134,12 @@ func (b *buffer) fills(at int64) bool {
 	return b.latest != nil && uint64(at-b.latest.start) < uint64(b.length) && b.waiting < MaxWaiting
 }
 
+// fillsLate is that for a time which has missed its window, and counts in the latest batch.
+func (b *buffer) fillsLate(at int64) bool {
+	oldestOpen := b.latest != nil && b.latest.window == b.closed+1
+	return oldestOpen && uint64(b.latest.start-at) <= uint64(MaxDelay) && b.waiting < MaxWaiting
+}
+
 // sampleAt returns one for the latest batch.
 func (b *buffer) sampleAt(slot uint32, at int64, v float64) sample {
 	return sample{slot, uint32(at>>(b.shift%64) - b.latest.origin), v}

@@ -94,12 +94,13 @@ func (m *metric) amongCounters() bool {
 // to settle the metric's kind, but a fair share have risen, and hardly any has fallen.
 //
 // Steps that were withheld have taught the tails nothing. So the doubt outlasts the change of kind by a warm-up, in which
-// the tails learn how large a healthy step is. Only a series that keeps rising alerts meanwhile.
+// the tails learn how large a healthy step is. A series that has climbed ahead of the others waits for that too. Only one that keeps rising alerts meanwhile.
 func (s *series) mayBeSlowTotal(m *metric) bool {
 	k := m.kinds
-	newCounter := s.recast > 0 && s.Reader.Streak < settledRises
-	unsettled := !m.settled && !m.physical && !m.likelyGauge && (!s.Reader.Counter || newCounter)
 	manyRose := k.counters > 3*k.gauges && k.risers >= 3 && 20*k.risers > k.all
+	aheadOfOthers := manyRose && !m.counterName && !m.amongCounters() && s.HeldSince == 0
+	newCounter := (s.recast > 0 || aheadOfOthers) && s.Reader.Streak < settledRises
+	unsettled := !m.settled && !m.physical && !m.likelyGauge && (!s.Reader.Counter || newCounter)
 	// A few lines cannot show that. But a constant gauge seldom steps up in its very warm-up. A word's code may, if the config changes.
 	mayBeCount := !m.worded && s.Reader.LastValue == math.Trunc(s.Reader.LastValue)
 	someRoseEarly := mayBeCount && k.fallers == 0 && 20*k.earlyRisers > k.all
@@ -117,7 +118,7 @@ func (m *metric) warnOfKind(warnings []string) []string {
 		return warnings
 	}
 	m.warnedOfKind = true
-	return append(warnings, m.name+" is read as a counter where it has only risen, so a step in it may be missed: say kind: gauge or kind: counter")
+	return append(warnings, m.name+" is read as a counter where it has only risen, so a step in it may be overlooked: say kind: gauge or kind: counter")
 }
 
 // classify decides whether the series is a counter, taking this window's samples into account.

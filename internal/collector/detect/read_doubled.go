@@ -36,17 +36,22 @@ type extent struct{ least, most float64 }
 // doubling is what is known of a series' polls that had several values. Noisy readings of one thing differ too, but only
 // by as much as they move from poll to poll. The baseline cannot tell that: it has learnt from one row, or from a mix of them.
 type doubling struct {
-	at          int64 // the time of the newest value
-	stamps      int   // how many times its poll has had
+	at     int64 // the time of the newest value
+	stamps int   // how many times its poll has had
+	// began is the time of that poll's first value, and pause at least the time from the sample before.
+	began       int64
+	pause       time.Duration
 	now, before extent
 	polls       int
 	// wobble is the mean move from poll to poll of whichever end of the extent moves less. A fault in one row moves only one.
 	wobble float64
 	// discord grows by the length of each poll whose values disagree, and shrinks by that of any other.
-	discord   time.Duration
-	disagreed bool // in this poll
+	discord                    time.Duration
+	disagreed, disagreedBefore bool // in this poll, and in the last
 	// still counts the recent polls whose extent was that of the poll before, less those whose was not.
 	still int
+	// wasRows says that it has been of rows for long enough to have a wobble.
+	wasRows bool
 }
 
 // ofOnePoll reports whether two samples so far apart are rows of one poll, in a series with some mean interval. Some pollers stamp each
@@ -69,44 +74,104 @@ func (o *binding) mayBeDoubled(m *metric, s stream.Sample) bool {
 	return near && (differs || o.rare().doubling != nil)
 }
 
-// noteDoubled takes a sample that may be of the same poll as its series' newest.
-func (d *Detector) noteDoubled(r ref, second stream.Sample) {
+// noteDoubled takes a sample that may be of the same poll as an earlier one of its series.
+func (d *Detector) noteDoubled(r ref, first, second stream.Sample) {
 	m, s, o := d.view(r)
-	first := o.Source.Newest
 	gap := second.Time - first.Time
 	surelyRows := m.ofOnePoll(gap, s.Reader.Interval)
 	if !surelyRows && (s.Reader.Counter || s.Paced || !m.ofOneTrain(gap, s.Reader.Interval)) {
 		return
 	}
 	poll, window := time.Duration(min(s.Reader.Interval, float32(longestPeriod))), time.Duration(d.buffer.length)
-	var blind bool
-	if m.role != noRole { // The worse is tested, which judges both, unless it is of an unused port.
-		blind = s.Reach == unreached && m.failure(second.Value) != m.failure(first.Value)
-	} else {
-		own := o.editRare()
-		own.doubling = cmp.Or(own.doubling, new(doubling))
-		rows := own.doubling
-		if opensTrain := !surelyRows && first.Time != rows.at; opensTrain && m.quantity == delay {
-			first.Value = second.Value // The first ping of every train may be slow on a healthy line, which has to wake or be looked up.
-		}
-		rows.note(first, second, poll)
-		poll *= time.Duration(rows.stamps)
-		if (surelyRows || rows.still >= stillPolls) && !s.agrees(m, rows) {
-			rows.disagree(poll, window)
-			blind = rows.discord >= window/2 || s.Baseline.Age < seeds
-		}
+	markLine := func(poll time.Duration) {
+		d.mark(int(o.Line), m.doubledStream(), Doubled, max(second.Time, d.present())+2*int64(max(poll, window)))
 	}
-	if blind {
-		d.mark(int(o.Line), &Stream{Metric: m.name, Labels: doubledMark}, Doubled, max(second.Time, d.present())+2*int64(max(poll, window)))
-		m.doubled = true
+	if m.role != noRole { // The worse is tested, which judges both, unless it is of an unused port.
+		if s.Reach == unreached && m.failure(second.Value) != m.failure(first.Value) {
+			markLine(poll)
+			m.doubled = true
+		}
+		return
+	}
+	own := o.editRare()
+	own.doubling = cmp.Or(own.doubling, new(doubling))
+	rows := own.doubling
+	if opensTrain := !surelyRows && first.Time != rows.at; opensTrain && m.quantity == delay {
+		first.Value = second.Value // The first ping of every train may be slow on a healthy line, which has to wake or be looked up.
+	}
+	rows.note(first, second, poll, s.Reader.pauseBefore(first.Time, window))
+	poll = rows.pollLength(poll)
+	ofRows := rows.ofRows(surelyRows)
+	rows.wasRows = rows.wasRows || ofRows && rows.polls > 2
+	switch {
+	case ofRows && !s.agrees(m, rows):
+		rows.disagree(poll, window)
+		if rows.discord >= window/2 || s.Baseline.Age < seeds {
+			markLine(poll)
+			m.doubled = m.doubled || rows.disagreedBefore // One poll may be chance, or turn out to be none.
+		}
+	case !ofRows && rows.disagreed && !rows.disagreedBefore: // Its values have gone on for too long to be one poll's.
+		rows.disagreed, rows.discord = false, 0
+		d.unmark(int(o.Line), m.doubledStream())
 	}
 }
 
-// note takes two samples of one poll, in a series with some mean interval.
-func (g *doubling) note(first, second stream.Sample, interval time.Duration) {
+func (m *metric) doubledStream() *Stream { return &Stream{Metric: m.name, Labels: doubledMark} }
+
+// forgetStrayTrains follows a window. One uneven gap between polls passes for a train, and may give every series a doubling
+// that is half as large as the rest of it. Those are dropped again, since rows come in every poll.
+func (d *Detector) forgetStrayTrains(window int64) {
+	const reviewEvery = 4
+	if window%reviewEvery != 0 {
+		return
+	}
+	for _, m := range d.metrics {
+		for slot := range m.bindings {
+			o := &m.bindings[slot]
+			if o.Rare == nil || o.Rare.doubling == nil || !o.Rare.doubling.strayed(o.Source.Newest.Time, m.series.rows[slot].interval) {
+				continue
+			}
+			o.Rare.doubling = nil
+			if *o.Rare == noRarities {
+				o.Rare = nil
+			}
+		}
+	}
+}
+
+// strayed reports whether a series with some mean interval has gone on until some time with neither trains nor rows.
+func (g *doubling) strayed(newest int64, interval float32) bool {
+	poll := g.pollLength(time.Duration(min(interval, float32(longestPeriod))))
+	return !g.wasRows && time.Duration(newest-g.at) > 2*stillPolls*poll
+}
+
+// pauseBefore returns at least the time for which a series had been silent before its newest sample, which may have been tested.
+func (r *reader) pauseBefore(newest int64, window time.Duration) time.Duration {
+	pause := max(time.Duration(min(r.Interval, float32(longestPeriod))), window)
+	if newest > r.LastTime {
+		return max(pause, time.Duration(newest-r.LastTime))
+	}
+	return max(pause, time.Duration(min(r.Spacing, float32(longestPeriod))))
+}
+
+// pollLength returns the time from the start of the newest poll to that of the next, in a series with some mean interval.
+func (g *doubling) pollLength(interval time.Duration) time.Duration {
+	return min(interval*time.Duration(g.stamps), g.pause+time.Duration(g.at-g.began))
+}
+
+// ofRows reports whether the newest poll's values are a table's rows, given whether their times alone suggest that.
+// The mean interval cannot show it, since it lags behind a poller that speeds up or stops stalling. So rows must also fit the pause before them.
+func (g *doubling) ofRows(byTimes bool) bool {
+	lasted := time.Duration(g.at - g.began)
+	return byTimes && lasted <= g.pause/(rowsApart-1) || g.still >= stillPolls && lasted <= g.pause
+}
+
+// note takes two samples of one poll, in a series with some mean interval. The first came after some pause.
+func (g *doubling) note(first, second stream.Sample, interval, pause time.Duration) {
 	if isNewPoll := first.Time != g.at; isNewPoll {
-		g.endPoll(interval * time.Duration(g.stamps))
+		g.endPoll(g.pollLength(interval))
 		g.now, g.stamps = extent{first.Value, first.Value}, 1
+		g.began, g.pause = first.Time, pause
 	}
 	if second.Time != first.Time {
 		g.stamps++
@@ -128,7 +193,7 @@ func (g *doubling) endPoll(length time.Duration) {
 	if !g.disagreed {
 		g.discord = max(0, g.discord-length)
 	}
-	g.before, g.disagreed = g.now, false
+	g.before, g.disagreedBefore, g.disagreed = g.now, g.disagreed, false
 	g.polls++
 }
 

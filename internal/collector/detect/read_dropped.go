@@ -41,11 +41,11 @@ func (d *Detector) noteOutcome(line int, st *Stream, one stream.Sample, result O
 	case Crowded:
 		d.mark(line, st, result, d.missedBy(st, at, 0))
 	case Late, Early, Invalid, Full:
-		m, s, o := d.view(st.ref)
+		m, o := d.bound(st.ref)
 		replica, superseded := !o.fedBy(st) && st.id.Rest == o.Source.Rest, o.fedBy(st) && at <= o.Source.Newest.Time
 		repeated := st.oddities().dropped == one
 		st.odd.dropped = one
-		switch until := d.missedBy(st, at, s.Reader.Interval); {
+		switch until := d.missedBy(st, at, m.series.interval(st.ref.slot)); {
 		case superseded && o.onChange(m):
 		case result == Late && repeated && m.errors() && m.config.Kind == Counter: // It has the time of its last change, and has counted nothing since.
 		case replica || superseded: // It matters only if the series gets no others.

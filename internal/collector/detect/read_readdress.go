@@ -89,6 +89,9 @@ func (d *Detector) Unanswered(line int) (since time.Time, alone bool) {
 		}
 	}
 	for _, r := range d.index[line].refs {
+		if d.metrics[r.metric].series.troubleFree(r.slot) {
+			continue
+		}
 		m, s, _ := d.view(r)
 		if s.silentSince != 0 {
 			note(s.silentSince)

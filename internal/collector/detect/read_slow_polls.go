@@ -69,7 +69,7 @@ func (d *Detector) paceOfAged(r ref, at int64) int64 {
 // knownPace returns the time between a series' polls, or else between those of its metric on other lines, or 0.
 func (d *Detector) knownPace(r ref) int64 {
 	m := d.metrics[r.metric]
-	if interval := peek(m.series.packed(int(r.slot)), &layout.Reader.Interval); interval > 0 {
+	if interval := m.series.interval(r.slot); interval > 0 {
 		return int64(min(interval, float32(longestPeriod)))
 	}
 	return int64(min(m.slowest, float32(longestPeriod)))

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -102,6 +103,7 @@ func TestACacheThatGrowsLongerIsLearnt(t *testing.T) {
 }
 
 func TestACounterThatLeapsAtRandomHasNoBeat(t *testing.T) {
+	lengthy.Test(t)
 	b := newBench(t, 200, Config{})
 	b.metric = "ifHCInOctets"
 	b.quiet(2000, polled(running(func(line, _ int) float64 { return b.chance(0.05+0.1*float64(line%8), 1500) })))

@@ -50,6 +50,12 @@ func (d *Detector) codeOf(name string, meaning profile.Meaning, word string) (co
 	return code, meaning.TakesText(word)
 }
 
+// codeGivesCause reports whether a value of a state whose healthy code is not known says why its line is down.
+// That does not make the state a link's, as a healthy word does, since every word that is not known would then be a fault.
+func (m *metric) codeGivesCause(value float64) bool {
+	return m.status && m.config.CauseOf(value, m.worded) != ""
+}
+
 // A stateLabel is the state that a stream's label gives.
 type stateLabel struct {
 	code    float64

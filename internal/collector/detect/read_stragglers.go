@@ -46,6 +46,7 @@ func (s *series) step(m *metric, samples []sample, at *moment, buffers *scratch)
 	for len(samples) > 0 && at.timeOf(samples[0]) < s.numberedAt>>at.shift<<at.shift {
 		samples = samples[1:]
 	}
+	s.past = s.outageAmong(m, samples, at)
 	old := 0
 	for old < len(samples) && r.LastTime != 0 && at.timeOf(samples[old]) <= r.LastTime {
 		old++
@@ -58,9 +59,23 @@ func (s *series) step(m *metric, samples []sample, at *moment, buffers *scratch)
 	}
 	zeros := r.zerosAfter(samples, at)
 	s.testNewest(m, s.testBeforeSilence(m, samples, at, buffers), at, buffers)
+	s.noteTimeliness(at)
+	if s.backUp(m, samples, at) {
+		s.Until = at.start + at.length
+	}
 	if r.Zeros, s.Retired = zeros, false; !at.trial {
 		r.noteTroubled(s, samples, at, buffers)
 	}
+}
+
+// backUp reports whether a seldom polled link alerts for samples that its newest has superseded, as when a backlog has both its fall and its repair.
+// That alert is true of this window. To let it stand until the next poll would call a link down whose last word was that it is up.
+func (s *series) backUp(m *metric, samples []sample, at *moment) bool {
+	if len(samples) < 2 || m.role != linkState || s.P == 0 || s.P > alertAt || s.Reader.Interval <= float32(at.length) {
+		return false
+	}
+	lastPoll := at.timeOf(samples[len(samples)-1]) - int64(samePoll)
+	return !slices.ContainsFunc(samples, func(one sample) bool { return at.timeOf(one) >= lastPoll && m.failure(one.value) > 0 })
 }
 
 // zerosAfter returns the reader's Zeros once it has taken some newer samples.

@@ -22,7 +22,7 @@ func (s *series) noteTiming(m *metric, samples []sample, at *moment) (elapsed ti
 	r, first, last := &s.Reader, at.timeOf(samples[0]), at.timeOf(samples[len(samples)-1])
 	if r.LastTime != 0 {
 		elapsed = time.Duration(last - r.LastTime)
-		r.learnInterval(float32(elapsed) / float32(len(samples)))
+		r.learnInterval(float32(elapsed)/float32(len(samples)), len(samples) == 1)
 	} else if len(samples) > 1 {
 		r.Interval, r.opening = float32(last-first)/float32(len(samples)-1), openingGaps
 	}
@@ -46,15 +46,15 @@ func (s *series) noteTiming(m *metric, samples []sample, at *moment) (elapsed ti
 // openingGaps is how many gaps after its first may show that a series is polled more slowly than it began.
 const openingGaps = 3
 
-// learnInterval takes the mean time between a window's samples.
-func (r *reader) learnInterval(spacing float32) {
+// learnInterval takes the mean time between a window's samples, and whether there was only one.
+func (r *reader) learnInterval(spacing float32, lone bool) {
 	first := r.Interval == 0
 	switch shorter, longer := min(spacing, r.Spacing), max(spacing, r.Spacing); {
 	case first, r.Unconfirmed && 2*spacing < r.Interval:
 		r.Interval = spacing
 	case r.Spacing > 0 && quickerBy*longer < r.Interval:
 		r.Interval = longer
-	case r.opening > 0 && shorter > 1.5*r.Interval && longer < 1.1*shorter: // Two outages are seldom of one length.
+	case longer < 1.1*shorter && r.mayHaveSlowedTo(shorter, lone): // Two outages are seldom of one length.
 		r.Interval = shorter
 	default:
 		r.Interval += (min(spacing, 2*r.Interval) - r.Interval) / 4
@@ -64,6 +64,16 @@ func (r *reader) learnInterval(spacing float32) {
 	} else if r.opening > 0 {
 		r.opening--
 	}
+}
+
+// mayHaveSlowedTo reports whether two gaps of some length may show a slower pace. An older series has to rule out more: lost polls
+// often make two gaps of twice its interval, which it follows in time anyway, and a poller that stalls sends several samples at its old pace.
+func (r *reader) mayHaveSlowedTo(gap float32, lone bool) bool {
+	if r.opening > 0 {
+		return gap > 1.5*r.Interval
+	}
+	const overTwice = 1.8 // The first gap has already lengthened the interval by a quarter.
+	return lone && gap > overTwice*r.Interval && gap < 1.05*float32(longestGuess)
 }
 
 // trains marks the samples that came much sooner after the one before than the polling interval says, as a train of pings does.

@@ -101,6 +101,9 @@ func (d *Detector) Take(line int, st *Stream, s Sample) Outcome {
 	}
 	at, refusal := nanoseconds(s.Time)
 	if number := s.Word == "" && s.Freshness == stream.Fresh; number && refusal == Taken && d.TakePlain(st, at, s.Value) {
+		if d.Missed(at) {
+			return Delayed
+		}
 		return Taken
 	}
 	if !st.begun {
@@ -239,12 +242,14 @@ func (d *Detector) feed(r ref, s stream.Sample) Outcome {
 	}
 	o, taken := &m.bindings[r.slot], result == Taken || result == Delayed
 	if taken && o.mayBeDoubled(m, s) {
-		d.noteDoubled(r, s)
+		d.noteDoubled(r, o.Source.Newest, s)
 	}
 	if taken && s.Time >= o.Source.Newest.Time {
 		if o.note(s, s.Time); m.total >= 0 {
 			d.noteTotal(r, s)
 		}
+	} else if taken {
+		m.reorderedIn = max(m.reorderedIn, d.buffer.latest.window)
 	}
 	return result
 }

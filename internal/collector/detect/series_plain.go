@@ -6,7 +6,8 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
-// Nearly every sample is plain: the next number of a series' known source, on time for the window that is filling.
+// Nearly every sample is plain: the next number of a series' known source, for the window that is filling.
+// It may be delayed, so that a collector whose feed has fallen behind has no more work for that.
 // None of the rules of series_intake.go has anything to decide for it, so it goes straight to its window.
 
 // takesPlain reports whether a metric's samples are tested as they come.
@@ -19,7 +20,7 @@ func (m *metric) takesPlain() bool {
 func (o *oddities) readsLabels() bool { return o.state != nil || o.result || len(o.carried) > 0 }
 
 // TakePlain is Take for a fresh number with a time in Unix nanoseconds, whose stream has been given to Take since the lines last changed.
-// It reports whether the sample was Taken. If not, it has done nothing, and the caller must call Take.
+// It reports whether the sample was Taken or Delayed, which Missed tells apart. If not, it has done nothing, and the caller must call Take.
 func (d *Detector) TakePlain(st *Stream, at int64, v float64) (taken bool) {
 	located := st.generation == d.generation && st.refusal == Taken
 	if !located || st.odd != nil && st.odd.readsLabels() || st.Sum != nil {
@@ -29,7 +30,7 @@ func (d *Detector) TakePlain(st *Stream, at int64, v float64) (taken bool) {
 		return false
 	}
 	m, o := d.bound(st.ref)
-	if !m.plain || !(math.Abs(v) <= MaxValue) || !d.buffer.fills(at) {
+	if !m.plain || !(math.Abs(v) <= MaxValue) || !d.buffer.fills(at) && !d.buffer.fillsLate(at) {
 		return false
 	}
 	if !o.Claimed || o.Source.Identity != st.id || at <= o.Source.Newest.Time {
@@ -47,3 +48,6 @@ func (d *Detector) TakePlain(st *Stream, at int64, v float64) (taken bool) {
 	}
 	return true
 }
+
+// Missed reports whether the window of a time in Unix nanoseconds has closed.
+func (d *Detector) Missed(at int64) bool { return at/d.buffer.length <= d.buffer.closed }

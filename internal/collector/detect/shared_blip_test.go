@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -37,5 +38,25 @@ func TestABlipOfManyGaugesInTheWarmUpHidesNoLaterCollapse(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestSlightStepsOfManyLinesLightWeakenNoLaterCollapse(t *testing.T) {
+	t.Parallel()
+	for name, unit := range map[string]func(dBm float64) float64{
+		"rx_power_dbm": func(dBm float64) float64 { return dBm },
+		"rx_power_mw":  func(dBm float64) float64 { return math.Pow(10, dBm/10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, 80, Config{})
+			b.metric = name
+			s := polled(func(line, second int) float64 {
+				dimmed, collapsed := line >= 50 && second >= 650 && second < 1000, line == 0 && second >= 1250
+				return unit(-19 + 0.2*b.random.Float64() - oneIf(dimmed) - 12*oneIf(collapsed))
+			})
+			b.quiet(125, s)
+			b.within(2, s)
+			b.alerting(100, s)
+		})
 	}
 }

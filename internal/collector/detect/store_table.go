@@ -109,6 +109,20 @@ func (t *table) lastTime(slot int) int64 {
 	return peek(t.pages.get(t.rows[slot].spot), &layout.Reader.LastTime)
 }
 
+// interval returns a series' Reader.Interval, and spares unpacking it.
+func (t *table) interval(slot int32) float32 {
+	if i := slices.Index(t.hand, slot); i >= 0 {
+		return t.held[i].Reader.Interval
+	}
+	return t.rows[slot].interval
+}
+
+// troubleFree reports, without unpacking it, that a series is neither alerting nor in a silence.
+func (t *table) troubleFree(slot int32) bool {
+	p := t.pages.get(t.rows[slot].spot)
+	return !slices.Contains(t.hand, slot) && peek(p, &layout.HeldSince) == 0 && peek(p, &layout.silentSince) == 0
+}
+
 // write replaces a series, and spoils s. If that changes it, it is awake.
 func (t *table) write(slot int, s *series) {
 	t.setSelector(int32(slot), s.Selector)

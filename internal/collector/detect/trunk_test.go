@@ -63,6 +63,7 @@ func TestAFloodOfPacketsThatAreNoUseAlerts(t *testing.T) {
 
 // Baselines that were saved while a rise was a fault are loaded in the same way after an upgrade.
 func TestARiseOfTrafficStopsAlertingOnceItIsNoFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, changed := range []float64{1.5, 3, 50, 0.1} {
 		b, times := newBench(t, 20, Config{Metrics: map[string]MetricConfig{"ifHCInOctets": {Bad: Both}}}), 1.0

@@ -146,13 +146,13 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		return
 	}
 	p := s.tell()
+	if s.timely.outdated {
+		to.object(feedBehind, id)
+		return
+	}
 	// A weak alert may not be repeated between polls. A fault that an earlier poll found has not ended for that.
 	unrepeated := s.P <= alertAt && p > alertAt
 	if foundEarlier := s.HeldSince != 0 && float32(s.AlertedAt-s.HeldSince) >= s.Reader.Interval; unrepeated && foundEarlier {
-		to.object(tooEarly, id)
-	}
-	// A far-off gauge's first suspect poll is repeated as the poll before it, which was excused.
-	if s.P <= suspectAt && p > suspectAt && s.staysFarOff(m) {
 		to.object(tooEarly, id)
 	}
 	v.count(line, cause{p, id, s.Value, s.Expected})

@@ -31,8 +31,14 @@ const (
 // outageSigns are what a line's series show of one in a window. Times are those of samples, or 0 if there is none.
 type outageSigns struct {
 	stated wire.Cause // by a state
+	past   pastOutage
+	// coded is by a state whose healthy code is not known, in a sample at codedAt. codeIsNew says that it usually has another value.
+	coded     wire.Cause
+	codedAt   int64
+	codeIsNew bool
 	// upAt is the latest sign of life, and askedAt the last poll of a link that was up.
 	upAt, askedAt int64
+	answeredAt    int64 // the last answer to a probe
 	// deadAt is the last sample of a probe that failed, or of a level with no reading.
 	deadAt           int64
 	linkDown, probed bool
@@ -64,6 +70,12 @@ func (o *outageSigns) note(m *metric, s *series, current bool) {
 		return
 	case m.role == noRole && noReading(value):
 		o.unlit, o.deadAt, o.upAt = true, max(o.deadAt, at), max(o.upAt, s.WellAt)
+	case m.codeGivesCause(value):
+		o.codeIsNew = o.codeIsNew || s.P > 0 && s.P <= suspectAt
+		o.codedAt, o.upAt = max(o.codedAt, at), max(o.upAt, s.WellAt)
+		if o.coded != wire.PowerLost {
+			o.coded = m.config.CauseOf(value, m.worded)
+		}
 	case m.role == noRole: // A dead line's counters are still polled, so this is no sign of life.
 	case m.role == linkState && m.failure(value) == 1:
 		o.linkDown, o.upAt = true, max(o.upAt, s.WellAt)
@@ -80,9 +92,10 @@ func (o *outageSigns) note(m *metric, s *series, current bool) {
 	case m.failure(value) == 1:
 		o.probed, o.deadAt, o.upAt = true, max(o.deadAt, at), max(o.upAt, s.WellAt)
 	default:
-		o.probed, o.answers, o.upAt = true, true, max(o.upAt, at)
+		o.probed, o.answers, o.upAt, o.answeredAt = true, true, max(o.upAt, at), max(o.answeredAt, at)
 	}
 	o.sentAt = max(o.sentAt, at)
+	o.past.join(s.past)
 }
 
 // down goes by a line's links, or else by its probes, or else by its levels.
@@ -104,6 +117,12 @@ type downtime struct {
 	upAt           int64
 	// It was last off from its sign of life at offFrom to the end of a window at offUntil, and had no power until unpowered.
 	offFrom, unpowered, offUntil int64
+	// returnedAt is its newest sample as of the last window whose tests weighed a loss of power that was over, or 0.
+	returnedAt int64
+
+	// codedFrom is when a state with no healthy code began to give a cause, or 0. belied says that the line has worked since.
+	codedFrom int64
+	belied    bool
 
 	// These follow the metric that measures a cause.
 	code              float64
@@ -123,7 +142,8 @@ func (d *Detector) markOff(window int64) {
 	for line := range v.lines {
 		signs := &v.lines[line].outage
 		o := d.downtimeOf(line)
-		if o == nil && signs.stated == "" && signs.saidAt == 0 && (!signs.statesCauses || signs.deadAt == 0) {
+		returned := signs.regainedPower()
+		if o == nil && !returned && signs.stated == "" && signs.coded == "" && signs.saidAt == 0 && (!signs.statesCauses || signs.deadAt == 0) {
 			continue
 		}
 		if o == nil {
@@ -132,7 +152,10 @@ func (d *Detector) markOff(window int64) {
 			d.downtimes[line] = o
 		}
 		o.follow(signs, end, d.buffer.length)
-		if o.cause == wire.PowerLost || o.unsure {
+		if returned {
+			o.noteReturn(signs, end)
+		}
+		if o.cause == wire.PowerLost || o.unsure || (returned || o.nothingSinceReturn(signs)) && v.p[line] <= suspectAt {
 			v.p[line] = math.NaN()
 		}
 	}
@@ -160,6 +183,7 @@ func (d *Detector) moveDowntimes(moved []int) {
 
 // follow takes in the window that ends at some time.
 func (o *downtime) follow(signs *outageSigns, end, window int64) {
+	o.weighCode(signs, window)
 	down := signs.down()
 	o.downAt, o.deadAt = since(o.downAt, down, end-window), since(o.deadAt, signs.deadAt != 0, signs.deadAt)
 	o.upAt = max(o.upAt, signs.upAt)
@@ -185,6 +209,20 @@ func (o *downtime) follow(signs *outageSigns, end, window int64) {
 		o.unpowered, o.offUntil = end, end
 	case wasOff && stillDead && o.cause != wire.SignalLost && end <= o.unpowered+startUp:
 		o.cause, o.offUntil = wire.PowerLost, end
+	}
+}
+
+// weighCode takes the cause that a state with no healthy code gives as a link's, until the line is seen to work beside it.
+// Such a state may be a trap that nobody takes back, or tell of an earlier outage, and must excuse no later fault.
+// One that usually has another value is only behind, and its next poll will say so.
+func (o *downtime) weighCode(signs *outageSigns, window int64) {
+	o.codedFrom = since(o.codedFrom, signs.coded != "", signs.codedAt)
+	works := signs.answeredAt > o.codedFrom+window || signs.askedAt > o.codedFrom+lingering
+	if o.belied = o.codedFrom != 0 && !signs.codeIsNew && (o.belied || works); o.belied || signs.coded == "" {
+		return
+	}
+	if signs.linkDown = true; signs.stated != wire.PowerLost {
+		signs.stated = signs.coded
 	}
 }
 
@@ -272,7 +310,7 @@ func (o *downtime) linkUp(signs *outageSigns) bool { return signs.askedAt >= o.d
 // predates reports whether all that a level says is of a time at which its line had no power. The line is judged without it
 // until its next poll, which may be far slower than that of its link. One that was faulty before that time still counts.
 func (o *downtime) predates(m *metric, s *series, end int64) bool {
-	if o == nil || m.role != noRole || m.config.Measures == profile.Cause {
+	if o == nil || m.role != noRole || m.config.Measures == profile.Cause || m.codeGivesCause(s.Reader.LastValue) {
 		return false
 	}
 	whileOff := s.Reader.LastTime > o.offFrom && s.Reader.LastTime < o.offUntil

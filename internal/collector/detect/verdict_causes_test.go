@@ -154,3 +154,114 @@ func TestCausesThatContradictTheirMetricAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// Traps tell only of trouble, so no word ever shows which code of such a state is healthy.
+func TestAWordForTroubleIsNotHealthyThoughNoLineHasSaidThatItIsUp(t *testing.T) {
+	t.Parallel()
+	words := causePoller{"onu_state", 1, map[byte]detect.Sample{'p': {Word: "dying-gasp"}, 'c': {Word: "los"}, 'd': {Word: "down"}, 'g': {Word: "good"}}}
+	for story, want := range map[string]string{"pp": `o+`, "cc": `\?+`, "dd": `\?+`, "gcg": `\.{6}S{6}\.+`, "gpg": `\.{6}o{6}\.+`} {
+		if got := tellCauses(story, words); !regexp.MustCompile("^" + want + "$").MatchString(got) {
+			t.Errorf("%s reads %s, want %s", story, got, want)
+		}
+	}
+}
+
+// tellHeldUp returns the marks of a story in which each letter is a window with one poll. The polls of capital letters are held up, and come with the next.
+// The line is up (u), has no power (p) or is cut (c). polls has each metric's sample for those three.
+func tellHeldUp(story string, polls map[string][3]detect.Sample) string {
+	const warm, first = 100, 18_000_000
+	d := detect.New(must.Get(detect.ParseConfig([]byte("version: 1"))), 10*time.Second)
+	d.SetLines([]string{"L"})
+	story, streams, marks, sent := strings.Repeat("u", warm)+story, map[string]*detect.Stream{}, "", 0
+	for metric := range polls {
+		streams[metric] = &detect.Stream{Metric: metric}
+	}
+	for w := range story {
+		for ; sent <= w && story[w] >= 'a'; sent++ {
+			for metric, samples := range polls {
+				s := samples[strings.IndexByte("upc", story[sent]|0x20)]
+				s.Time = time.Unix(int64(10*(first+sent)+3), 0)
+				d.Take(0, streams[metric], s)
+			}
+		}
+		switch p := d.Close(int64(first + w))[0]; {
+		case math.IsNaN(p):
+			marks += "?"
+		case p < 1e-7:
+			marks += "A"
+		default:
+			marks += "."
+		}
+	}
+	return marks[warm:]
+}
+
+func TestALossOfPowerIsNoFaultThoughItsEndComesInTheSameWindow(t *testing.T) {
+	t.Parallel()
+	link, light := [3]detect.Sample{{Value: 1}, {}, {}}, [3]detect.Sample{{Value: -19}, {Value: -40}, {Value: -40}}
+	for name, polls := range map[string]map[string][3]detect.Sample{
+		"a state": {"link_up": link, "rx_power_dbm": light, "onu_state": {{Word: "online"}, {Word: "dying-gasp"}, {Word: "los"}}},
+		"a code":  {"link_up": link, "onu_state": {{Word: "good"}, {Word: "dying-gasp"}, {Word: "los"}}},
+	} {
+		for story, want := range map[string]string{"UPPPPPUuuuuu": `[.?]+`, "UPPPPPuUUuuu": `[.?]+`, "ppPPUuuuuu": `[.?]+`, "UCCCCCUuuuuu": `[.?]+A[.?]+`, "UPPUCCCccc": `[.?]+A{3}`} {
+			if got := tellHeldUp(story, polls); !regexp.MustCompile("^" + want + "$").MatchString(got) {
+				t.Errorf("by %s, %s reads %s, want %s", name, story, got, want)
+			}
+		}
+	}
+	lastCause := func(code float64) map[string][3]detect.Sample {
+		return map[string][3]detect.Sample{huaweiUp.metric: {{Value: 1}, {Value: 2}, {Value: 2}}, huaweiWhy.metric: {{Value: code}, {Value: code}, {Value: code}}}
+	}
+	if power, signal := tellHeldUp("UPPPPPUuuuuu", lastCause(13)), tellHeldUp("UCCCCCUuuuuu", lastCause(2)); strings.Contains(power, "A") || !strings.Contains(signal, "A") {
+		t.Errorf("by a last-down cause, a loss of power reads %s, and a cut %s", power, signal)
+	}
+}
+
+func TestAWordForALossOfPowerHoldsBetweenItsPolls(t *testing.T) {
+	t.Parallel()
+	words := causePoller{"onu_state", 6, map[byte]detect.Sample{'p': {Word: "dying-gasp"}, 'g': {Word: "good"}}}
+	errors := polledAs("ifInErrors", 1, "pg", 0, 0)
+	for story, want := range map[string]string{"ppp": `o+`, "gpppgg": `\.{9}o{18}\.+`} {
+		if got := tellCauses(story, words, errors); !regexp.MustCompile("^" + want + "$").MatchString(got) {
+			t.Errorf("%s reads %s, want %s", story, got, want)
+		}
+	}
+	if got := tellCauses("gpppgg", words, polledAs("probe_success", 1, "pg", 0, 1)); !regexp.MustCompile(`^\.{6}A{3}o{18}\.+$`).MatchString(got) {
+		t.Errorf("a line that answers before its state is polled again reads %s", got)
+	}
+}
+
+// A trap is never taken back, and a status may be that of the last outage.
+func TestAWordForALossOfPowerExcusesNoFaultOnceItsLineHasWorked(t *testing.T) {
+	t.Parallel()
+	gasp := detect.Sample{Word: "dying-gasp"}
+	trap := causePoller{"onu_state", 6, map[byte]detect.Sample{'p': gasp}}
+	if got := tellCauses("up"+strings.Repeat("u", 60)+"puuuccu", trap, quickPings)[6*62:]; !regexp.MustCompile(`^A{3}o+[.?]+A{12}[.?]+$`).MatchString(got) {
+		t.Errorf("after a trap, a cut reads %s", got)
+	}
+	last := causePoller{"last_down_state", 6, map[byte]detect.Sample{'u': gasp, 'c': gasp}}
+	if got := tellCauses("uuccu", last, quickPings); !regexp.MustCompile(`^[.?]+A{12}[.?]+$`).MatchString(got) {
+		t.Errorf("beside an old word, a cut reads %s", got)
+	}
+}
+
+// A verdict on a backlog stands until the next is due, as when a relay comes back and then stops again.
+func TestALossOfPowerInABacklogIsNoFaultWhileNoMoreSamplesCome(t *testing.T) {
+	t.Parallel()
+	polls := map[string][3]detect.Sample{
+		"link_up":      {{Value: 1}, {}, {}},
+		"rx_power_dbm": {{Value: -19}, {Value: -40}, {Value: -40}},
+		"onu_state":    {{Word: "online"}, {Word: "dying-gasp"}, {Word: "los"}},
+	}
+	const twoBacklogs = "PPPPPPPPpPPPPPPPPPPPPPPPu"
+	for story, want := range map[string]string{
+		"pPPPPPPPPPPPPPPPuUUUUUUUUUuuuu": `[.?]+\.`,
+		twoBacklogs + "UUUUUUUUUuuuu":    `[.?]+\.`,
+		twoBacklogs + "ccc":              `[.?]+A{3}`,
+		twoBacklogs + "UUCCccc":          `[.?]+A{3}`,
+	} {
+		if got := tellHeldUp(story, polls); !regexp.MustCompile("^" + want + "$").MatchString(got) {
+			t.Errorf("%s reads %s, want %s", story, got, want)
+		}
+	}
+}

@@ -171,11 +171,12 @@ func (d *Detector) Seal(window int64) []float64 {
 	d.settled = unopened
 	last := &d.verdicts
 	if d.forecast.batch == nil { // Without forecasts, one set of verdicts is enough.
-		d.verdicts, d.forecast.verdicts, last = d.forecast.verdicts, d.verdicts, &d.forecast.verdicts
+		d.verdicts, d.forecast.verdicts, last = verdicts{}, d.verdicts, &d.forecast.verdicts
 	}
 	for _, b := range d.buffer.close(window) {
 		earlier := b.window < window
 		d.passGauges(b)
+		d.noteLateRows(b)
 		d.try(b, b.window == d.buffer.closed, last)
 		last = nil
 		if d.finishBatch(b); earlier {
@@ -220,6 +221,7 @@ func (d *Detector) conclude(window int64) {
 	d.commit()
 	d.countPlaces()
 	d.expirePaces(window)
+	d.forgetStrayTrains(window)
 	d.removeMarks(func(k mark) bool { return k.Until < (window+1)*d.buffer.length })
 	for line := range d.verdicts.lines {
 		if d.verdicts.lines[line].waking {

@@ -61,6 +61,7 @@ type series struct {
 	Told      bool    // P has been a window's verdict
 	Withheld  bool    // it may be faulty, but it is too early to say
 	Skipped   uint8   // windows in a row whose samples gave no value
+	timely    timeliness
 	// Value and Expected are what the check with the least p-value saw, and what it looked for.
 	Value, Expected float64
 	// HeldSince is when the series began to alert, or 0 if it is not alerting.
@@ -105,6 +106,7 @@ type series struct {
 	recast uint8
 
 	late lateVerdict
+	past pastOutage
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
 	unwatched bool
 	// unplaced says that it has not been near its baseline since a long silence, in which it may have drifted: see drifted.
@@ -199,7 +201,7 @@ func (s *series) test(m *metric, samples []sample, at *moment, buffers *scratch)
 			s.Baseline.learnStep(m, before, values)
 		}
 	}
-	unsure := pace.Raised || s.mayHideFall(m) || s.sunk() || s.errorsRising(m) || s.fellInWarmUp(tests) || s.excusedByNoise(m, p) || s.hidesFaultyRow()
+	unsure := pace.Raised || s.mayHideFall(m) || s.sunk() || s.errorsRising(m) || s.fellInWarmUp(tests) || s.staysFarOff(m) || s.hidesFaultyRow()
 	if m.limited() {
 		counted := func(badness []float64, total float64) (p float64) {
 			if !s.Paced || m.role != success {

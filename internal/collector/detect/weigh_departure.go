@@ -285,8 +285,8 @@ func (t *sideTest) test(side int) float64 {
 		c.withdraw()
 	}
 	p := min(2*counted, 2*sized, 1)
-	if t.m.shifts > 0 && p < t.m.shifts && !t.glitch { // Where levels often shift and stay, as routes do, a larger shift is not much rarer.
-		p = max(p, t.m.shifts*math.Pow(max((heightOf(int(found[1])+1)-origin)*t.noise/t.tolerance[side], 1), -shiftIndex))
+	if p < t.m.shifts && !t.glitch {
+		p = max(p, t.chanceOfShift(found))
 	}
 	if t.teaches {
 		alerting := p <= alertAt && s.Baseline.Age >= WarmUp
@@ -301,6 +301,15 @@ func (t *sideTest) test(side int) float64 {
 		s.Sides[side].Pending = lesson{Spoilt: true}
 	}
 	return p
+}
+
+// chanceOfShift returns that of a harmless shift as large as the window's runs. Where levels often shift and stay, as routes do,
+// a larger shift is not much rarer. That does not hold for a signal: slight steps on other lines say nothing of a fall to far past its tolerance.
+func (t *sideTest) chanceOfShift(found peaks) float64 {
+	if t.m.isSignal() && signs[t.side]*(t.series.Baseline.Last-t.level) > t.m.twiceTolerated(t.side, t.level) {
+		return 0
+	}
+	return t.m.shifts * math.Pow(max((heightOf(int(found[1])+1)-origin)*t.noise/t.tolerance[t.side], 1), -shiftIndex)
 }
 
 // back reports whether the window's level is well within its bound. Returned says that enough samples show most of an excursion to have just ended.

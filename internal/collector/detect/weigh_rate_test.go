@@ -3,6 +3,8 @@ package detect
 import (
 	"math"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 const erringLines, erringFaults = 60, 15
@@ -145,6 +147,7 @@ func healthyAfterARiseOfErrors(t *testing.T, metric string, usual, spread, times
 
 // The baseline followed the polls that were within the tolerance, and the tolerance grew with it.
 func TestErrorsThatStraddleTheirToleranceAreNotLearnt(t *testing.T) {
+	lengthy.Test(t)
 	for _, c := range []struct {
 		metric        string
 		spread, times float64

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -77,6 +78,7 @@ func TestTheFirstFormatStillOpens(t *testing.T) {
 }
 
 func TestATornOrDamagedFileIsAGapAndNeverAWrongPoint(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	f := Folder(t.TempDir())
 	must.Do(record(NewWriter(f), noon, noon+3, names(0, 3)))

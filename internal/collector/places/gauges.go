@@ -175,8 +175,8 @@ func (g *Gauges) Findings(to []Finding, window int64) []Finding {
 // Falls counts those that have begun. A new one is worth a save.
 func (g *Gauges) Falls() int { return g.falls }
 
-// Accept takes the present levels for normal in each pool that has most of its lines among some.
-func (g *Gauges) Accept(lines iter.Seq[int]) {
+// Accept takes a window's levels for normal in each pool that has most of its lines among some.
+func (g *Gauges) Accept(window int64, lines iter.Seq[int]) {
 	counts := make([]int, len(g.pools))
 	for line := range lines {
 		if line < len(g.poolOf) && g.poolOf[line] >= 0 {
@@ -185,8 +185,13 @@ func (g *Gauges) Accept(lines iter.Seq[int]) {
 	}
 	for _, m := range g.gauges {
 		for i, pool := range g.pools {
-			if 2*counts[i] > len(pool.Lines) {
-				m.trends[i].fall = fall{}
+			if 2*counts[i] <= len(pool.Lines) {
+				continue
+			}
+			t := &m.trends[i]
+			t.fall = fall{}
+			if t.polls > 0 { // A pool that has only just come brings its earlier acceptances along.
+				t.cleared = max(t.cleared, window)
 			}
 		}
 	}

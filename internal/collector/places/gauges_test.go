@@ -11,7 +11,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/profile"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -135,17 +134,44 @@ func TestAFallOutlastsAnEditAndARestart(t *testing.T) {
 	if got := []int{p.poll(1, 0), p.poll(30, 0), p.poll(5, -1)}; !slices.Equal(got, []int{1, 0, 3}) {
 		t.Errorf("the polls that found it after a repair and a relapse: %v", got)
 	}
-	if p.Accept(slices.Values(sixteen)); p.poll(30, -1) > 0 {
+	if p.Accept(p.window, slices.Values(sixteen)); p.poll(30, -1) > 0 {
 		t.Error("it outlasts its acceptance")
 	}
 }
 
-func TestKnownIssueAPortsFallIsUnknownToANewCommittee(t *testing.T) {
-	p := newPort()
-	p.poll(60, 0)
-	p.poll(3, -1)
-	p.start()
-	knownbug.Shows(t, p.poll(60, -1) == 0, "a collector that takes over a port with 1 dB less light takes that for its level")
+func TestOnlyACollectorThatWouldKnowOfAFallVouchesForItsRepair(t *testing.T) {
+	restart := func(p *port) {
+		saved := p.Save()
+		p.start()
+		p.Restore(saved)
+	}
+	for name, c := range map[string]struct {
+		then    func(*port)
+		vouches bool
+	}{
+		"it saw the fall and the repair": {func(p *port) { p.poll(5, 0); restart(p) }, true},
+		"it is new":                      {func(p *port) { p.start(); p.poll(60, -1) }, false},
+		"it is new, and has restarted":   {func(p *port) { p.start(); p.poll(60, -1); restart(p); p.poll(5, -1) }, false},
+		"it is new, and saw the repair":  {func(p *port) { p.start(); p.poll(60, -1); p.poll(3, 0); restart(p) }, true},
+		"it is new, and told to accept":  {func(p *port) { p.start(); p.poll(5, -1); p.Accept(p.window, slices.Values(sixteen)) }, true},
+		"it gets an old acceptance":      {func(p *port) { p.start(); p.Accept(p.window, slices.Values(sixteen)); p.poll(60, -1) }, false},
+		"it is new, and down at an accept": {func(p *port) {
+			p.start()
+			p.poll(30, -1)
+			restart(p)
+			p.Accept(p.window, slices.Values(sixteen))
+			p.poll(5, -1)
+		}, true},
+	} {
+		p := newPort()
+		p.poll(60, 0)
+		p.poll(3, -1)
+		onset := p.window
+		c.then(p)
+		if found, vouches := len(p.Findings(nil, p.window)) > 0, p.Witness(0).Vouches(onset); found || vouches != c.vouches {
+			t.Errorf("%s: found is %v, and vouches %v", name, found, vouches)
+		}
+	}
 }
 
 // Nothing could then show a repair, so the fall would stand for a week.

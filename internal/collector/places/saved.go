@@ -7,7 +7,7 @@ import (
 )
 
 // SavedVersion numbers the form of Saved.
-const SavedVersion = 1
+const SavedVersion = 2
 
 // Saved is what a restart must not lose. A step shows only as it happens, so a fall that was forgotten would read as a repair.
 type Saved struct {
@@ -22,7 +22,10 @@ type SavedTrend struct {
 	Key    fdr.PlaceKey `json:"key"`
 	Square float32      `json:"square"`
 	Polls  int          `json:"polls"`
-	Fall   *SavedFall   `json:"fall,omitempty"`
+	// Warmed and Cleared are windows. Version 1 had neither, and counts as having always watched.
+	Warmed  int64      `json:"warmed,omitempty"`
+	Cleared int64      `json:"cleared,omitempty"`
+	Fall    *SavedFall `json:"fall,omitempty"`
 }
 
 // A SavedFall has each line's level from before it.
@@ -42,7 +45,7 @@ func (g *Gauges) Save() Saved {
 			if t.polls == 0 {
 				continue
 			}
-			one := SavedTrend{Metric: name, Worse: m.worse, Key: g.pools[i].Key, Square: float32(t.square), Polls: int(t.polls)}
+			one := SavedTrend{Metric: name, Worse: m.worse, Key: g.pools[i].Key, Square: float32(t.square), Polls: int(t.polls), Warmed: t.warmed, Cleared: t.cleared}
 			if f := t.fall; f.size > 0 {
 				one.Fall = &SavedFall{f.size, f.window, f.was, f.now, g.levelsBefore(m, i)}
 			}
@@ -74,7 +77,7 @@ func (g *Gauges) Restore(saved Saved) {
 			continue
 		}
 		m := g.gaugeOf(one.Metric, one.Worse)
-		m.trends[pool] = trend{square: max(float64(one.Square), 0), polls: float64(max(one.Polls, 0))}
+		m.trends[pool] = trend{square: max(float64(one.Square), 0), polls: float64(max(one.Polls, 0)), warmed: one.Warmed, cleared: one.Cleared}
 	}
 	g.followLines(saved)
 }

@@ -44,6 +44,8 @@ type trend struct {
 	stepPolls float64
 	// square is the mean square of its changes, over so many polls.
 	square, polls float64
+	// warmed is the last window in which it had too few polls to find a step. cleared is as in a Witness.
+	warmed, cleared int64
 
 	fall fall
 	// rise is by how much it has lately stepped up. To lose that again is no fault.
@@ -80,6 +82,9 @@ func (g *Gauges) test(m *gauge, pool int, window int64) {
 		return
 	}
 	polls := min(float64(fresh)/float64(current), 1)
+	if t.polls < warmPolls {
+		t.warmed = window
+	}
 	if time.Duration(window-t.fall.window)*g.window >= longestFall {
 		t.fall = fall{}
 	}
@@ -93,7 +98,7 @@ func (g *Gauges) test(m *gauge, pool int, window int64) {
 		t.settle(m, lines)
 	}
 	if t.fall.size > 0 && g.repaired(m, pool, window, polls) {
-		t.fall = fall{}
+		t.fall, t.cleared = fall{}, window
 		t.settle(m, lines)
 	}
 }
@@ -123,11 +128,11 @@ func (t *trend) lasts(change, polls float64) bool {
 func (t *trend) takeStep(m *gauge, lines []int, change float64, window int64) {
 	switch f := &t.fall; {
 	case f.size > 0 && change <= -f.size/2:
-		*f = fall{}
+		*f, t.cleared = fall{}, window
 	case f.size > 0:
 		f.size += change
 	case change < 0:
-		t.rise, t.riseWindow = t.rise-change, window
+		t.rise, t.riseWindow, t.cleared = t.rise-change, window, window
 	case change-t.rise < lastingShare*t.threshold():
 		t.rise = max(t.rise-change, 0)
 	default:

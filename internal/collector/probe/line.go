@@ -51,6 +51,7 @@ type line struct {
 
 	phased         float64       // the phase of its next turn
 	turnAt, fastAt time.Duration // its next turn, and its next probe before that or never
+	bookedSlow     bool          // fastAt was booked while the member went slowly
 	sent, heard    time.Duration // when the latest probe left, and the latest that was answered
 	overdueAt      time.Duration // of the latest probe, or never once that is known
 	delay          time.Duration // of the latest answer
@@ -106,9 +107,11 @@ func (l *line) phase() float64 {
 // answering reports whether the latest probe has been answered.
 func (l *line) answering() bool { return l.heard >= l.sent }
 
+// silent reports whether it has not, though it or the one before it has had time enough.
+func (l *line) silent() bool { return !l.answering() && (l.overdue > 0 || l.losses.Silent() > 0) }
+
 // urgency says whether the line needs a probe before its turn, and whether that costs credit.
 func (l *line) urgency() (urgent, costs bool) {
-	silent := !l.answering() && (l.overdue > 0 || l.losses.Silent() > 0)
 	switch {
 	case l.step() == l.turn, l.spare.untried && l.spare.worth < 0:
 		return false, false
@@ -116,9 +119,9 @@ func (l *line) urgency() (urgent, costs bool) {
 		return l.sent < l.trial.until, false
 	case l.sent < l.restUntil && l.losses.Silent() < 2:
 		return false, false
-	case (l.resting() || l.keepsQuiet(l.sent)) && !silent:
+	case (l.resting() || l.keepsQuiet(l.sent)) && !l.silent():
 		return false, false
-	case silent && !l.losses.Found(), l.answering() && l.losses.Unsettled():
+	case l.silent() && !l.losses.Found(), l.answering() && l.losses.Unsettled():
 		return true, false
 	case l.troubled && !l.limited && l.losses.Silent() <= afterLoss:
 		return true, false
@@ -134,8 +137,13 @@ func (l *line) urgency() (urgent, costs bool) {
 func (l *line) book(c clock) {
 	if urgent, _ := l.urgency(); !urgent {
 		l.fastAt = never
-	} else if l.fastAt == never {
-		l.bookFast(max(c.now, l.sent+l.step()/2))
+	} else if slow := l.goesSlowly(); l.fastAt == never || slow != l.bookedSlow {
+		from := l.sent + l.step()/2
+		if slow {
+			from += (slowSteps - 1) * l.step()
+		}
+		l.bookedSlow = slow
+		l.bookFast(max(c.now, from))
 	}
 	l.wake = min(l.turnAt, l.fastAt, l.overdueAt, l.modem.trainAt, l.spare.sendAt)
 }
@@ -214,7 +222,8 @@ func (l *line) judge(group []flight, law detect.Probing) (_ detect.Pace, tell bo
 	pace.Lossy, pace.Proven = l.limited && l.recent.lossy, l.escorts.proven(f.sent, l.turn)
 	pace.Unproven = l.ownDoing(f, pace, law)
 
-	tell = repaired && !pace.Unproven || again && l.watching && !l.losses.Found()
+	// A volley passes only after this probe is judged. Do not wait for that, unless the others' probes would meet a modem with nothing to spare.
+	tell = repaired && (!pace.Unproven || l.spare.passing() && !l.slowed) || again && l.watching && !l.losses.Found()
 	l.watching = (l.watching || again) && l.losses.Suspect()
 	l.troubled = l.losses.Unsettled() && (l.troubled || l.recent.lately() > troubledShare)
 	if l.limited && l.troubled {

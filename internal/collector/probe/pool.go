@@ -223,6 +223,9 @@ func (p *Prober) judgePooled(pings []flight) {
 	if f.slow {
 		p.glanceAt(pings)
 	}
+	if !f.answered {
+		f.line.pooled.allowance.hearsay = minute{}
+	}
 	if f.witness && !f.answered && pl.heardAt > f.sent {
 		pl.countLoss(f.line, p.now)
 	}

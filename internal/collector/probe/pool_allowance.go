@@ -12,9 +12,9 @@ import (
 //     that many pings in such a period. No minute gets more, unless the limit is stated.
 //   - A healthy line gets at most healthyLoad in the long run. Finding a fault takes more for a while, which is borrowed and paid back.
 const (
-	healthyLoad = 1.9 // pings a second
-	// A committee may borrow so many for a line, and more for each nat of its pool's evidence. A nat costs about half that at 2% loss.
-	onHunch, forEachNat = 600, 300
+	healthyLoad = 1.5 // pings a second, which leaves room under two for the probes that its own losses bring afterwards
+	// A committee may borrow so many for a line, and more for each nat of its pool's evidence. A nat costs about a third of that at 2% loss.
+	onHunch, forEachNat = 600, 450
 	// mostBorrowed keeps a long fault of its own from barring a line for days. Evidence that allows more is a fault's.
 	mostBorrowed = 5000
 )
@@ -23,6 +23,7 @@ const (
 type allowance struct {
 	minute   minute
 	borrowed float64 // by the whole committee, as of the latest ping
+	hearsay  minute  // the extra pings that tips on its place have brought, since it last lost any ping
 }
 
 // charge takes a ping to a line.
@@ -43,11 +44,25 @@ func (l *line) borrowed(now time.Duration) float64 {
 // affords reports whether a line may have an extra ping, while its pool's loss has some e-value.
 func (l *line) affords(now time.Duration, e float64) bool {
 	const thisAndNextTurn = 2
-	inMinute := bits.OnesCount64(l.pooled.allowance.minute.asOf(now)) + thisAndNextTurn
-	if l.measured && float64(inMinute*l.Seats) > l.rate*l.calendar().length.Seconds() {
-		return false
+	return l.roomInMinute(now) >= thisAndNextTurn && l.borrowed(now) < onHunch+forEachNat*math.Log(e)
+}
+
+// roomInMinute returns how many more pings the member's share of this minute has.
+func (l *line) roomInMinute(now time.Duration) int {
+	if !l.measured {
+		return math.MaxInt
 	}
-	return l.borrowed(now) < onHunch+forEachNat*math.Log(e)
+	return int(l.rate*l.calendar().length.Seconds())/l.Seats - l.pooled.allowance.minute.count(now)
+}
+
+// looksAfterTip returns how many probes a tip on the line brings. Liars can tip its place too, and so fill its minute twice.
+// If the line has answered as many of those extra pings, the probes get only the room that is left. One is enough to find a silence.
+func (l *line) looksAfterTip(now time.Duration) int {
+	if l.pooled.allowance.hearsay.count(now) < afterTip {
+		return afterTip
+	}
+	const nextTurn = 1
+	return max(min(afterTip, l.roomInMinute(now)-nextTurn), 1)
 }
 
 // A minute has a bit for each ping that a member has lately sent to a line. The lowest is that of the second at.
@@ -61,6 +76,8 @@ func (m minute) asOf(now time.Duration) uint64 {
 	const sixtyAndOne = 1<<61 - 1 // A minute that begins within a second touches so many.
 	return m.pings << (now/time.Second - m.at/time.Second) & sixtyAndOne
 }
+
+func (m minute) count(now time.Duration) int { return bits.OnesCount64(m.asOf(now)) }
 
 // add takes a ping. A second one in the same second takes the latest bit that is free.
 func (m *minute) add(now time.Duration) {

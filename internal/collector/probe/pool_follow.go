@@ -141,10 +141,18 @@ func (p *Prober) sendExtra(pl *pool, wanted func(*line) bool) bool {
 				return false
 			}
 			p.enlist(l)
+			if pl.onHearsay(p.now) {
+				l.pooled.allowance.hearsay.add(p.now)
+			}
 			return true
 		}
 	}
 	return false
+}
+
+// onHearsay reports whether the pool has lately been tipped, and this member has little evidence of its own.
+func (pl *pool) onHearsay(now time.Duration) bool {
+	return now-pl.tippedAt <= 2*mostTipsApart && pl.scatter.E(now) <= followedFrom
 }
 
 // hasRoom reports whether the line has just had a moment for a fast probe, and has not used it. At those moments the members'

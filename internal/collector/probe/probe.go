@@ -27,7 +27,7 @@
 // A volley checks a limit, with about 25 pings within half a second, or up to 312 if few are answered. A faulty line
 // answers its usual share of them, and a modem that has run out of answers cannot. Each train ends in one. A new address
 // gets one, and so does a stated limit. A line with a limit under 12.5 gets none: a trial checks that (trial.go),
-// and escorts tell its loss from its limit (escort.go).
+// and escorts tell its loss from its limit (escort.go). Volleys keep within a stated limit (volley_share.go).
 //
 // After a slow answer a member probes every 3 s, to see whether a queue empties. It sends at most 2,000 extra probes a second
 // in all. The least delay rises once probes under 10 s apart have all been slower for 90 s. Rarer probes need five times as

@@ -64,7 +64,7 @@ func (p *Prober) hear(tip Tip) {
 		return
 	}
 	if urgent, _ := l.urgency(); !urgent {
-		l.left, l.tips.moved = afterTip, p.now
+		l.left, l.tips.moved = l.looksAfterTip(p.now), p.now
 		p.requeue(l)
 	}
 }

@@ -28,16 +28,34 @@ const (
 
 // A volley is one that is under way.
 type volley struct {
-	inRound, needed          int
-	rounds, waiting, answers int
-	countsFrom               int    // the first round whose answers count
-	heard, lastHeard         int    // how many of the judged rounds had an answer, and the latest of them
-	firstEarned              int    // the second of them, by when the modem has nothing saved
-	ends                     *train // or nil
-	void                     bool   // the collector's own trouble may have cost it pings
+	inFirst, inRound       int // the pings of its first round, and of each later one
+	lastRound              int
+	rate                   float64 // the answers a second that it has to show
+	needed                 int     // the answers that show it
+	rounds                 []round // that have left
+	sent, waiting, answers int
+	countsFrom             int    // the first round whose answers count
+	heard, lastHeard       int    // how many of the judged rounds had an answer, and the latest of them
+	firstEarned            int    // the second of them, by when the modem has nothing saved
+	ends                   *train // or nil
+	void                   bool   // the collector's own trouble may have cost it pings
+	stated                 bool   // it keeps within a stated limit, and may pass by outrunning a loss
+	whole                  bool   // no count of answers passes it, but that of all its pings
+	small                  bool   // the limit has made it so small that heavy loss often fails it
+	afterLoss              bool   // the probe before the answer that began it was lost
 }
 
-func (v *volley) passed() bool { return v.answers >= v.needed }
+func (v *volley) size() int { return v.inFirst + v.lastRound*v.inRound }
+
+func (v *volley) passed() bool {
+	if v.whole {
+		return v.answers == v.size()
+	}
+	return v.answers >= v.needed
+}
+
+// hasEnough reports whether more pings would add nothing. An answer that is only late can undo that.
+func (v *volley) hasEnough() bool { return v.passed() || v.stated && v.outran() }
 
 // judge takes the next of its pings whose time is up.
 func (v *volley) judge(round int, answered, void bool) {
@@ -67,12 +85,16 @@ type spare struct {
 	volley *volley
 	sendAt time.Duration // its next round, or never
 	nextAt time.Duration // the earliest time for another
+	paidAt time.Duration // when the last one will have been paid for, under a stated limit
 	owed   bool          // there has been loss since the last one that passed
 	// untried says that the limit was only stated, or was measured at another address. A volley in the member's turn tries it
 	// before any trouble comes. If that fails, the member keeps to its turns until one passes.
 	untried bool
 	// worth is positive while the modem is known to have answers to spare. Each volley that fails takes one from it.
 	worth int
+	// failures counts the volleys in a row that have failed as a limit makes them: with no probe lost before them, or no answer to many pings.
+	// Heavy loss fails many small volleys too, but it takes the probes as well, and leaves each volley an answer or two.
+	failures int
 	// apart counts the losses outside the calendar's slots, if this member probes at a fixed rate.
 	apart *detect.Losses
 }
@@ -98,13 +120,17 @@ func (l *line) ownDoing(f *flight, pace detect.Pace, law detect.Probing) bool {
 
 // begin starts a volley that a modem which has run out can pass only if it answers about so many pings a second.
 func (s *spare) begin(now time.Duration, rate float64, inRound int) {
-	s.volley, s.sendAt = &volley{inRound: inRound, needed: 1 + int(rate*volleyLasts.Seconds())}, now
+	s.volley = &volley{inFirst: inRound, inRound: inRound, lastRound: volleyRounds - 1, rate: headroom * rate, needed: 1 + int(rate*volleyLasts.Seconds())}
+	s.sendAt = now
 }
+
+// passing reports whether a volley has had enough answers. It may yet have to wait for its lost pings to be judged.
+func (s *spare) passing() bool { return s.volley != nil && s.volley.hasEnough() }
 
 // resting reports whether a member keeps to its turns, since its volley has yet to pass. That leaves the modem's answers to the others.
 func (l *line) resting() bool {
 	s := &l.spare
-	return s.owed && s.worth <= 0 && (s.volley != nil || l.sent < s.nextAt)
+	return s.owed && s.worth <= 0 && (s.volley != nil && !s.passing() || l.sent < s.nextAt)
 }
 
 // mayVolley reports whether the line's next answer may start a volley, which must follow it at once.
@@ -124,19 +150,33 @@ func (l *line) bookVolley(f *flight, now time.Duration) {
 		}
 	}
 	s.owed, s.untried = s.owed && l.volleys(), s.untried && l.volleys()
-	if due := s.owed || s.untried && f.turn; !due || now < s.nextAt || s.volley != nil || l.modem.train != nil {
+	if due := s.owed || s.untried && f.turn; !due || now < l.volleyDueAt() || s.volley != nil || l.modem.train != nil {
 		return
 	}
 	if l.keepsQuiet(now) {
 		return
 	}
+	if l.cramped() && !l.nearTurn(f) {
+		s.nextAt = l.turnAt
+		return
+	}
+	l.beginVolley(now)
+}
+
+// beginVolley starts one that checks the line's limit.
+func (l *line) beginVolley(now time.Duration) {
+	s := &l.spare
 	// A limit that explains the loss is as much under the believed one as the answers are under the probes.
 	answered, inRound := max(1-l.recent.lately(), 1.0/mostInRound), mostInRound
 	if s.worth == 0 || s.worth == passWorth { // Only one that follows a failure need be as large as can be.
 		inRound = int(1/answered + 0.75)
 	}
 	s.begin(now, min(3*answered, 1)*min(l.rate, trainRate), inRound)
-	if l.rate >= headroom*trainRate { // A committee at full speed uses nearly that rate, so a few saved answers would hide a limit just under it.
+	s.volley.inFirst, s.volley.afterLoss = mostInRound, l.overdue > 0
+	if !l.measured {
+		l.fitVolley(answered)
+	}
+	if l.rate >= headroom*trainRate && !s.volley.whole { // A committee at full speed uses nearly that rate, so a few saved answers would hide a limit just under it.
 		s.volley.countsFrom = 1
 	}
 }
@@ -146,18 +186,23 @@ func (l *line) bookVolley(f *flight, now time.Duration) {
 func (p *Prober) runVolley(l *line, late bool) {
 	s, v, now := &l.spare, l.spare.volley, p.started.Add(p.now)
 	room := p.fast.TokensAt(now)
-	v.void = v.void || late || v.rounds == 0 && v.ends == nil && (room < 0 || !s.owed && room < roundProbes)
+	number, enough := len(v.rounds), v.hasEnough()
+	v.void = v.void || late || number == 0 && v.ends == nil && (room < 0 || !s.owed && room < roundProbes)
 	pings := v.inRound
-	if v.rounds == 0 && v.ends == nil {
-		pings = mostInRound
+	if number == 0 {
+		pings = v.inFirst
 	}
-	for i := 0; i < pings && !v.void && !v.passed(); i++ {
-		if v.void = !p.launch(flight{line: l, volley: v, round: v.rounds}); !v.void {
-			v.waiting++
+	for i := 0; i < pings && !v.void && !enough; i++ {
+		if v.void = !p.launch(flight{line: l, volley: v, round: number}); !v.void {
+			v.sent, v.waiting = v.sent+1, v.waiting+1
 			p.fast.ReserveN(now, 1)
 		}
 	}
-	if v.rounds, s.sendAt = v.rounds+1, s.sendAt+longestRound; v.void || v.passed() || v.rounds == volleyRounds {
+	v.rounds, s.sendAt = append(v.rounds, round{left: p.now, pings: pings}), s.sendAt+longestRound
+	if v.stated {
+		s.paidAt = p.now + l.price(v.sent)
+	}
+	if v.void || enough || number == v.lastRound {
 		s.sendAt = never
 		p.finishVolley(l)
 	}
@@ -165,6 +210,7 @@ func (p *Prober) runVolley(l *line, late bool) {
 
 // hearVolley takes an answer to one of its pings.
 func (s *spare) hearVolley(round int, now time.Duration) {
+	s.volley.rounds[round].answers++
 	if round < s.volley.countsFrom {
 		return
 	}
@@ -176,6 +222,7 @@ func (s *spare) hearVolley(round int, now time.Duration) {
 // pass notes that the modem has answers to spare.
 func (s *spare) pass(now time.Duration) {
 	s.worth, s.owed, s.untried, s.nextAt = passWorth, false, false, now+volleyEvery
+	s.failures = 0
 }
 
 // finishVolley learns from a volley, once all its pings are judged.
@@ -189,18 +236,33 @@ func (p *Prober) finishVolley(l *line) {
 		v.ends.spare = v.passed()
 		p.finishTrain(l, v.ends)
 	case v.void || v.passed():
-	case v.earnedFast():
+	case v.hasEnough(), v.earnedFast() && !v.whole:
 		s.pass(p.now)
 	case v.cutShort(): // It proves nothing either way.
 		s.nextAt = l.turnAt
-	case s.worth-1 > -mostFailures: // It may have met the others' volleys, which it cannot in its own turn.
-		if s.worth, s.nextAt = s.worth-1, l.turnAt; v.countsFrom > 0 && v.inRound == mostInRound && v.trickled() {
-			s.worth = min(s.worth, -1) // The earlier pass came from the modem's savings.
-		}
-		// Loss under a limit must not alert once a later volley passes. But one failure that an outage can explain shows no limit.
-		l.modem.fell = l.modem.fell || s.worth < 0 && v.trickled() || s.worth < -1
 	default:
-		s.worth, s.owed, s.untried = 0, false, false
-		p.disbelieve(l)
+		p.failVolley(l, v)
 	}
+}
+
+// failVolley takes one that found no answers to spare. Several of those end the member's belief in the limit.
+func (p *Prober) failVolley(l *line, v *volley) {
+	s := &l.spare
+	s.worth--
+	if !v.afterLoss || v.heard == 0 && v.sent > mostInRound {
+		s.failures++
+	} else if v.heard > 0 {
+		s.failures = 0
+	}
+	if s.worth <= -mostFailures && (!v.small || s.failures >= mostFailures) {
+		s.worth, s.failures, s.owed, s.untried = 0, 0, false, false
+		p.disbelieve(l)
+		return
+	}
+	s.nextAt = l.turnAt // It may have met the others' volleys, which it cannot in its own turn.
+	if v.countsFrom > 0 && v.inRound == mostInRound && v.trickled() {
+		s.worth = min(s.worth, -1) // The earlier pass came from the modem's savings.
+	}
+	// Loss under a limit must not alert once a later volley passes. But one failure that an outage can explain shows no limit.
+	l.modem.fell = l.modem.fell || s.worth < 0 && v.trickled() || s.worth < -1
 }

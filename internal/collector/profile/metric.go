@@ -77,7 +77,7 @@ var measures = []Measure{State, Code, Cause, Success, Loss, Result, PollError, D
 // Probes reports whether a measure is a probe's outcome.
 func (m Measure) Probes() bool { return m == Success || m == Loss || m == Result }
 
-// A Metric is what a config or a profile says of one metric. docs/metrics.md explains each key.
+// A Metric is what a config or a profile says of one metric. docs/reference/metrics.md explains each key.
 type Metric struct {
 	Measures Measure   `yaml:"measures"`
 	Kind     Kind      `yaml:"kind"`

@@ -9,9 +9,9 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/stream"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/relays"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 func entries(chunk []byte) (all []Entry, err error) {
@@ -56,7 +56,7 @@ func FuzzChunk(f *testing.F) {
 }
 
 func TestACollectorThatDoesNotKnowItsSeatTrustsNoneOfThree(t *testing.T) {
-	three := []wire.RelayContact{{Name: "a", Key: identity.Pin{Serial: 1}}, {Name: "b", Key: identity.Pin{Serial: 1}}, {Name: "c", Key: identity.Pin{Serial: 1}}}
+	three := []wire.RelayContact{{Name: "a", Key: principal.Pin{Serial: 1}}, {Name: "b", Key: principal.Pin{Serial: 1}}, {Name: "c", Key: principal.Pin{Serial: 1}}}
 	a := &wire.Assignment{Duty: wire.Duty{
 		Lines: []string{"x", "y"}, Relayed: []wire.Relayed{{Nodes: []string{"east"}, Relays: three}},
 		Wiring: []wire.Wiring{{Node: "east", Runs: [][2]int{{0, 1}}}, {Node: "west", Runs: [][2]int{{1, 1}}}},

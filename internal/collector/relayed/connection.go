@@ -21,31 +21,53 @@ const (
 	// which is quicker than TCP's own retries once the network is back.
 	silentFor = 6 * time.Second
 	// After a connection has failed, the pause doubles from the first of these to the second.
-	shortestPause, longestPause = 50 * time.Millisecond, 2 * time.Second
+	shortestPause, longestPause = 50 * time.Millisecond, time.Second
+	// A relay ends its connections whenever it gains a line, so one that had caught up is replaced at once.
+	// A relay may lie, so that happens at most quickReturns times in a row, and then once in each longestPause.
+	quickReturns = 4
+	// warnAfter lets a relay hear of an edit a little later than its members.
+	warnAfter = 3 * time.Second
 )
 
 var errHungUp = errors.New("the collector's lines or config have changed")
 
+// A backOff times the connections to one relay.
+type backOff struct {
+	pause   time.Duration
+	returns *rate.Limiter
+}
+
+func newBackOff() *backOff {
+	return &backOff{shortestPause, rate.NewLimiter(rate.Every(longestPause), quickReturns)}
+}
+
+// after returns the pause that follows a connection. The collector may have ended that itself, and it may have caught up.
+func (b *backOff) after(now time.Time, wanted, caughtUp bool) time.Duration {
+	if b.pause = min(2*b.pause, longestPause); wanted || caughtUp && b.returns.AllowN(now, 1) {
+		b.pause = shortestPause
+	}
+	return b.pause/2 + rand.N(b.pause)
+}
+
 func (s *Subscriber) keepReading(ctx context.Context, sub *subscription) {
-	warning, pace := rate.Sometimes{Interval: time.Minute}, newPace()
-	for pause := shortestPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
+	warning, pace, backOff := rate.Sometimes{Interval: time.Minute}, newPace(), newBackOff()
+	for worked := time.Now(); ctx.Err() == nil; {
 		connection, hangUp := context.WithCancelCause(ctx)
 		s.mu.Lock()
 		sub.hangUp = func() { hangUp(errHungUp) }
 		in := newIntake(s.Host, sub, sub.lines, pace)
 		s.mu.Unlock()
-		began := time.Now()
 		err := s.read(connection, in)
 		wanted := connection.Err() != nil
 		hangUp(nil)
-		if wanted || in.current && time.Since(began) > longestPause {
-			pause = shortestPause
-		} else if pause >= longestPause { // A relay may hear of an edit a little later than its members.
+		if wanted || in.current {
+			worked = time.Now()
+		} else if time.Since(worked) > warnAfter {
 			warning.Do(func() {
 				s.Logger.Warn("cannot read from a relay, so its lines are blind", "relay", sub.Name, "address", sub.Address, "error", err)
 			})
 		}
-		_ = clock.Sleep(ctx, pause/2+rand.N(pause)) // The loop ends with ctx.
+		_ = clock.Sleep(ctx, backOff.after(time.Now(), wanted, in.current)) // The loop ends with ctx.
 	}
 }
 

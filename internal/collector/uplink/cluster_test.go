@@ -51,6 +51,7 @@ type cluster struct {
 
 type node struct {
 	down, frozen bool
+	away         bool             // it has sent the collector away, and so owes it no Status
 	own          *wire.Assignment // if set, it gives this in place of the cluster's
 	statuses     int
 	polling      []byte        // the last ping that had a body
@@ -185,7 +186,10 @@ func (c *cluster) serve(n *node, config *tls.Config, raw net.Conn) {
 		c.waitWhileFrozen(n)
 		var s wire.Status
 		var approach, transit time.Duration
-		c.locked(func() { approach = n.approach })
+		var away bool
+		if c.locked(func() { approach, away = n.approach, n.away }); away {
+			return
+		}
 		time.Sleep(approach)
 		var resumed []byte
 		c.locked(func() {
@@ -259,6 +263,7 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 
 // tell has an aggregator send a frame.
 func (c *cluster) tell(name string, frame []byte) {
+	c.t.Helper()
 	var link *tls.Conn
 	c.locked(func() { link = c.nodes[name].link })
 	if _, err := link.Write(frame); err != nil {

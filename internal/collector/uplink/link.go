@@ -43,6 +43,8 @@ type link struct {
 	socket     *socket
 	mu         *sync.Mutex // the Uplink's
 	began      time.Time
+	// reopened says that it follows another link on its connection.
+	reopened bool
 
 	queue    [][]byte
 	writing  bool
@@ -97,8 +99,8 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
-	for {
-		l := &link{route: r, conn: conn, socket: socket, mu: &u.mu, began: time.Now()}
+	for reopened := false; ; reopened = true {
+		l := &link{route: r, conn: conn, socket: socket, mu: &u.mu, began: time.Now(), reopened: reopened}
 		if err := u.read(ctx, l); !u.awaitReopening(l, err) {
 			return err
 		}

@@ -63,7 +63,7 @@ func (u *Uplink) delay(r *route, now time.Time) time.Duration {
 // ownersParked reports whether all owners are up, and take no reports. The whole cluster is then likely to be without a leader.
 func (u *Uplink) ownersParked() bool {
 	owners := u.routes[:min(wire.Owners, len(u.routes))]
-	return !slices.ContainsFunc(owners, func(r *route) bool { return !r.parked })
+	return !slices.ContainsFunc(owners, func(r *route) bool { return !r.parked() })
 }
 
 // outagePause is how long a far aggregator is left alone meanwhile: the further off, the longer. A large fleet's dials

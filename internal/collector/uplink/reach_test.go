@@ -122,6 +122,7 @@ func TestALargeFleetSeldomDialsFarAggregatorsWhileItsOwnersKeepItsConnections(t 
 func (c *cluster) keepAway(d time.Duration) {
 	for range d / time.Second {
 		for _, name := range c.order[:wire.Owners] {
+			c.locked(func() { c.nodes[name].away = true })
 			c.tell(name, wire.Frame(wire.KindRefusal, wire.Refuse(0, http.StatusServiceUnavailable, "cut off").Encode()))
 		}
 		time.Sleep(time.Second)

@@ -111,7 +111,10 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) (boo
 		if !u.hasLink() {
 			u.endOutage()
 		}
-		l.route.link, l.route.fulls = l, 0
+		l.route.link, l.route.fulls, l.route.parkedAt = l, 0, ""
+		if l.reopened {
+			u.leaveQueues(l)
+		}
 		l.ping.Reset(wire.PingInterval)
 		u.nudge()
 	} else {
@@ -135,9 +138,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) (boo
 	l.covered = 0
 	u.forget(u.decided)
 	if u.resend(l); opened {
-		for p := range u.live {
-			u.sendOn(l, p)
-		}
+		u.catchUp(l)
 	}
 	if l == u.preferred() {
 		u.pingSpares(l)
@@ -226,7 +227,8 @@ func (u *Uplink) onAssignment(l *link, a *wire.Assignment) error {
 		return nil
 	}
 	u.fetching, u.fetchingFrom = nil, nil
-	l.send(pingFrame) // The read deadline stands until a Status lifts it.
+	l.await(true) // Little may be left of the wait for the assignment. This one lasts until a Status lifts it.
+	l.send(pingFrame)
 	if u.outdatedBy(a.Revision) {
 		u.behind, u.saved = time.Time{}, nil
 		if certified {

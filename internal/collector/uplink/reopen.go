@@ -3,9 +3,16 @@ package uplink
 import (
 	"errors"
 	"net/http"
+	"os"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+const (
+	// A parked connection is pinged when it has been silent for probeAfter, and kept for longestSilence at most if that arrives.
+	probeAfter, longestSilence = wire.LinkTimeout * 7 / 10, 6 * wire.LinkTimeout
 )
 
 // awaitReopening takes a link that has ended. If its aggregator only cannot take reports for now, the connection is kept until it can.
@@ -19,19 +26,13 @@ func (u *Uplink) awaitReopening(l *link, why error) bool {
 	u.unlink(r)
 	first := r.failures == 0
 	r.failures, r.refused, r.queued, r.rebuffed = max(r.failures, 1), true, false, false
-	r.parked = true
+	r.parkedAt = l.aggregator
 	u.mu.Unlock()
-	defer func() {
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		r.parked = false
-	}()
 	if u.nudge(); first {
 		u.warnUnlinked(r, why)
 	}
 	for {
-		_ = l.conn.SetReadDeadline(time.Now().Add(wire.LinkTimeout)) // It fails only if the read will.
-		kind, _, err := wire.ReadFrame(l.conn, maxFrame)
+		kind, err := u.readParked(l)
 		if err != nil || kind != wire.KindRefusal && kind != wire.KindReopen {
 			return false
 		}
@@ -42,6 +43,76 @@ func (u *Uplink) awaitReopening(l *link, why error) bool {
 			l.send(wire.Frame(wire.KindReopen, nil))
 			l.replaced = true
 			return true
+		}
+	}
+}
+
+// readParked returns the kind of the next frame. In an outage a fleet's dials can keep an aggregator too busy to remind its
+// collectors in time. If they hung up then, they would all need handshakes when it matters most. So they stay while its machine answers.
+func (u *Uplink) readParked(l *link) (wire.Kind, error) {
+	read := func(patience time.Duration) (wire.Kind, error) {
+		_ = l.conn.SetReadDeadline(time.Now().Add(patience)) // It fails only if the read will.
+		kind, _, err := wire.ReadFrame(l.conn, maxFrame)
+		return kind, err
+	}
+	for began := time.Now(); ; {
+		if kind, err := read(probeAfter); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return kind, err
+		}
+		u.mu.Lock()
+		l.enqueue(sparePingFrame)
+		u.mu.Unlock()
+		kind, err := read(wire.LinkTimeout - probeAfter)
+		if !errors.Is(err, os.ErrDeadlineExceeded) || !u.acknowledged(l.socket.Conn) || time.Since(began) >= longestSilence {
+			return kind, err
+		}
+	}
+}
+
+func (r *route) parked() bool { return r.parkedAt != "" }
+
+// leaveQueues hangs up on the aggregators beyond the owners once one of those has called back. Each has thousands of
+// such dials waiting, and would spend on their handshakes the time that the first set needs. It needs u.mu.
+func (u *Uplink) leaveQueues(reopened *link) {
+	owners := min(wire.Owners, len(u.routes))
+	if !slices.Contains(u.routes[:owners], reopened.route) {
+		return
+	}
+	for _, r := range u.routes[owners:] {
+		if r.link == nil && !r.parked() && r != u.search.route {
+			r.close()
+		}
+	}
+}
+
+// catchUp gives the live reports to a link that has just opened, since its aggregator may have asked for them before. It needs u.mu.
+//
+// When all links reopen together, each gets only what it would of a new report, so the preferred ones have a head start.
+// All three owners would otherwise merge every report on two windows, and the leader would get three times their views.
+func (u *Uplink) catchUp(l *link) {
+	earlier := u.routes[:max(0, slices.Index(u.routes, l.route))]
+	if !l.reopened || !slices.ContainsFunc(earlier, (*route).parked) {
+		u.sendLive(l)
+		return
+	}
+	time.AfterFunc(headStart, func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		if l.route.link == l {
+			u.sendLive(l)
+		}
+	})
+}
+
+func (u *Uplink) sendLive(l *link) {
+	first := u.preferred()
+	together := first != nil && l.reopened && first.reopened && l.began.Sub(first.began) < wire.LinkTimeout
+	for p := range u.live {
+		switch {
+		case l == first || !together:
+			u.sendOn(l, p)
+		case l == u.second():
+			u.copyOn(l, p)
 		}
 	}
 }

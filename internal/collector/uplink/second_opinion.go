@@ -14,7 +14,8 @@ import (
 // others, and a high revision would keep their assignments out for ever. So a collector rests on no single aggregator:
 //
 //   - It forgets an address only when two aggregators have left it out.
-//   - While all its links lead to one aggregator, it tries the addresses that it knows in turn.
+//   - While all its connections lead to one aggregator, it tries the addresses that it knows in turn. Those that are parked in an outage
+//     count, and each collector begins at another seed. A whole fleet would otherwise dial the first, which is likely to lead.
 //   - It fetches the assignment of any other that keeps naming an older revision, for the removals which that proves.
 //
 // Once the thief is removed, its links therefore end, and the true assignment follows. Everything here needs u.mu.
@@ -90,8 +91,9 @@ func (u *Uplink) seek(ctx context.Context, links *sync.WaitGroup, now time.Time)
 // nextToSeek returns "" if every address is seen to. With no link at all, reconcile comes to every route.
 func (u *Uplink) nextToSeek() string {
 	s := &u.search
+	first := int(u.luck * float64(min(len(u.config.Seeds), len(s.known))))
 	for range s.known {
-		address := s.known[s.turns%len(s.known)].address
+		address := s.known[(first+s.turns)%len(s.known)].address
 		s.turns++
 		if !slices.ContainsFunc(u.routes, func(r *route) bool { return r.address == address && (r.hangUp != nil || !u.hasLink()) }) {
 			return address
@@ -107,17 +109,21 @@ func (u *Uplink) endTurn() {
 	}
 }
 
-// linksTwoBesides reports whether the links of all routes but one lead to two aggregators. One aggregator can have many addresses.
+// linksTwoBesides reports whether the links and parked connections of all routes but one lead to two aggregators. One aggregator can have many addresses.
 func (u *Uplink) linksTwoBesides(except *route) bool {
 	one := ""
-	for l := range u.links {
-		if l.route == except {
+	for _, r := range u.routes {
+		aggregator := r.parkedAt
+		if r.link != nil {
+			aggregator = r.link.aggregator
+		}
+		if r == except || aggregator == "" {
 			continue
 		}
-		if one != "" && one != l.aggregator {
+		if one != "" && one != aggregator {
 			return true
 		}
-		one = l.aggregator
+		one = aggregator
 	}
 	return false
 }

@@ -338,10 +338,7 @@ func (u *Uplink) submit(report *pending) {
 	}
 	report.guessed = u.saved != nil && !u.clock.set && (report.window > u.lastRun.newest || u.lastRun.guessed)
 	report.afterReset = report.guessed && u.saved.clockWentBack
-	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool {
-		outrun := p.inherited && p.window >= report.window // The cluster's time has been set back.
-		return outrun || p.window == report.window && p.epoch != report.epoch
-	})
+	u.dropSupersededLocked(report)
 	u.archive = slices.DeleteFunc(u.archive, func(b *bundle) bool { return b.first >= report.window })
 	report.held, report.doubtFrom = u.holds(report), u.doubtLocked(report.window)
 	at := len(u.pending)
@@ -360,6 +357,19 @@ func (u *Uplink) submit(report *pending) {
 	if u.config.Spool != "" {
 		time.AfterFunc(time.Until(report.spoolAt), u.spool.wake)
 	}
+}
+
+// dropSupersededLocked makes way for a report. It visits none on an older window, since an outage can leave thousands.
+func (u *Uplink) dropSupersededLocked(report *pending) {
+	older := len(u.pending)
+	for older > 0 && u.pending[older-1].window >= report.window {
+		older--
+	}
+	kept := slices.DeleteFunc(u.pending[older:], func(p *pending) bool {
+		outrun := p.inherited // The cluster's time has been set back.
+		return outrun || p.window == report.window && p.epoch != report.epoch
+	})
+	u.pending = u.pending[:older+len(kept)]
 }
 
 // SendTo sends a report once, on the open link of that rank (0 is the most
@@ -387,15 +397,19 @@ const (
 func (u *Uplink) trim(schedule wire.Schedule, newest int64) {
 	var over int64
 	var size int
+	lastAged := newest - schedule.Horizon()
 	for _, p := range slices.Backward(u.pending) {
-		if p.aged = p.aged || p.window <= newest-schedule.Horizon(); !p.aged {
+		if !p.aged && p.window > lastAged {
 			continue
 		}
+		p.aged = true
 		if size += len(p.frame) + len(p.blamed) + pendingBytes; size > agedBytes {
 			over = max(over, p.window)
 		}
 	}
-	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool { return p.window <= over })
+	if over > 0 {
+		u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool { return p.window <= over })
+	}
 	u.bundleOldestLocked(schedule, newest, size)
 }
 

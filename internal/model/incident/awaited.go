@@ -38,9 +38,10 @@ func (t *Tracker) awaitCauses() {
 	}
 	h := &t.history
 	t.answered = t.answered.In(func(at int) uint64 { return h.alerted(at) | h.dark(at) })
-	alerting := t.inquire(func(at int) uint64 { return h.clear.Word(at) &^ h.off.now(at) }, wire.CauseAwaited)
-	dark := t.inquire(h.lost(shortestDark, longestDark-shortestDark), wire.PowerLost, wire.CauseAwaited)
-	t.causes, t.waiting = alerting.answers, alerting.waitingAlerts().Union(dark.waitingDark()).Union(t.weakAndWaiting()).Bitmap()
+	alerting := t.inquire(t.askCauses, func(at int) uint64 { return h.clear.Word(at) &^ h.off.now(at) }, wire.CauseAwaited)
+	dark := t.inquire(t.askOfDark, h.lost(shortestDark, longestDark-shortestDark), wire.PowerLost, wire.CauseAwaited, unpolled)
+	waiting := alerting.waitingAlerts().Union(dark.waitingDark()).Union(t.weakAndWaiting())
+	t.causes, t.waiting = alerting.answers, waiting.Union(t.besideUnpolled()).Bitmap()
 }
 
 // weakAndWaiting returns the lines that wait though their alerts are not yet clear. At one ping a window, those of a power cut
@@ -52,12 +53,13 @@ func (t *Tracker) weakAndWaiting() lineset.Set {
 	}
 	weak := lineset.Select(t.topology.Len(), func(at int) uint64 { return h.alerts.often(at, 2) &^ (h.clear.Word(at) | h.off.now(at)) })
 	fresh := weak.Where(func(line uint32) bool { return h.alerts.past(line)>>(2*recent) == 0 })
-	return t.inquire(fresh.Word, wire.CauseAwaited).waitingAlerts()
+	return t.inquire(t.askCauses, fresh.Word, wire.CauseAwaited).waitingAlerts()
 }
 
 // An inquiry is what the collectors of some lines have said. The lines wait if that is among some causes.
 type inquiry struct {
 	*Tracker
+	put     AskCauses
 	lines   lineset.Set
 	ports   map[site]lineset.Set
 	waitOn  []wire.Cause
@@ -65,8 +67,8 @@ type inquiry struct {
 }
 
 // inquire asks about those lines of a mask that are in no incident.
-func (t *Tracker) inquire(mask lineset.Mask, waitOn ...wire.Cause) *inquiry {
-	q := &inquiry{Tracker: t, lines: lineset.Select(t.topology.Len(), mask).In(t.free), waitOn: waitOn}
+func (t *Tracker) inquire(put AskCauses, mask lineset.Mask, waitOn ...wire.Cause) *inquiry {
+	q := &inquiry{Tracker: t, put: put, lines: lineset.Select(t.topology.Len(), mask).In(t.free), waitOn: waitOn}
 	if len(q.lines) == 0 {
 		return q
 	}
@@ -95,7 +97,7 @@ func (q *inquiry) ask(lines int) (known bool) {
 	if len(asked) == 0 {
 		return false
 	}
-	answers := q.askCauses(q.source, asked)
+	answers := q.put(q.source, asked)
 	for line := range asked.All() {
 		q.answers[line] = answers[line]
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // A place whose lines are all slightly worse gets a ticket, which never pages. A ticket lists its lines, but does not keep them
@@ -18,13 +19,13 @@ import (
 const ticketShare = 1.0 / 11
 
 // placeDegraded brings the tickets up to date, once a published window's faults have been placed.
-func (t *Tracker) placeDegraded() {
+func (t *Tracker) placeDegraded(repaired func(Repair) bool) {
 	if len(t.tickets) == 0 && len(t.places.runs) == 0 {
 		return
 	}
 	listed := lineset.NewBitmap(t.topology.Len())
 	for _, c := range t.tickets {
-		t.releaseMended(c)
+		t.releaseMended(c, repaired)
 		t.joinFault(c)
 		listed.Include(LinesOf(c.cohorts))
 	}
@@ -179,12 +180,12 @@ func (t *Tracker) joinFault(c *tracked) {
 }
 
 // releaseMended lets go of the lines whose places have been seen well in the recent windows, and of those that were retired.
-func (t *Tracker) releaseMended(c *tracked) {
+func (t *Tracker) releaseMended(c *tracked, repaired func(Repair) bool) {
 	t.unlist(c, func(at int) uint64 { return ^t.active.Word(at) })
 	var mended []Cohort
 	for _, lines := range t.topology.byHolder(LinesOf(c.cohorts)) {
 		unseen := t.history.deferred.last(recent) != 0 || 2*lines.CountIn(t.history.unseen.Word) > lines.Len()
-		if !unseen && !t.places.since(t.topology.pool(lines.First()), t.window-recent+1) {
+		if t.isMended(c, lines.First(), repaired) && !unseen {
 			mended = append(mended, Cohort{Lines: lines})
 		}
 	}
@@ -192,6 +193,35 @@ func (t *Tracker) releaseMended(c *tracked) {
 	if lines := LinesOf(c.cohorts); len(lines) > 0 { // An edit may have moved them.
 		t.settle(c, t.topology.widen(t.topology.from(c.site.tier, lines.First()), lines.First(), lines), lines.First())
 	}
+}
+
+// A Repair is the claim that the port or node with which a line is tested is well again.
+type Repair struct {
+	Ticket ID
+	Line   uint32
+	Level  topology.Level
+	// Onset is the window in which the line joined the ticket.
+	Onset int64
+}
+
+// longestUnproved is how long after its onset a place needs its collectors' word. By then they take a lower level for normal themselves.
+const longestUnproved = 7 * 24 * time.Hour
+
+// isMended reports whether the place of a ticket's line is well again. That it no longer alerts does not show that:
+// a report may be late beside liars, or the committee may have been replaced since the level fell.
+func (t *Tracker) isMended(c *tracked, line uint32, repaired func(Repair) bool) bool {
+	pool := t.topology.pool(line)
+	if t.places.since(pool, t.window-recent+2) { // The question goes out a window early, so that its answer delays nothing.
+		return false
+	}
+	repair := Repair{Ticket: c.ID, Line: line, Level: topology.Port}
+	if pool.tier != tierPort {
+		repair.Level = topology.Node
+	}
+	repair.Onset = c.cohorts[slices.IndexFunc(c.cohorts, func(cohort Cohort) bool { return cohort.Lines.Has(line) })].Onset
+	lapsed := time.Duration(t.window-repair.Onset)*t.schedule.Window >= longestUnproved
+	vouched := repaired == nil || lapsed || repaired(repair)
+	return vouched && !t.places.since(pool, t.window-recent+1)
 }
 
 // emptyTicket returns the ticket that a place has had before, under this name or another, or else a new one.

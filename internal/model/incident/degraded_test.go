@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
@@ -80,7 +80,7 @@ func TestManyDegradedPortsAreOneTicket(t *testing.T) {
 	s.expect("degraded open warning node region-0/node-0 288", "degraded merged warning port region-0/node-0/port-3 0")
 
 	s = newScene(t, 60*node)
-	s.edit(s.epoch.Inventory, func(line uint32, at *placement.Place) bool {
+	s.edit(s.epoch.Inventory, func(line uint32, at *topology.Place) bool {
 		if line/port == 25 { // A node's own alert is of its lines that have no port, or a tiny one.
 			at.Port = map[bool]string{true: "tiny"}[line%port < 3]
 		}
@@ -157,14 +157,14 @@ func TestSilencesCoverPlacesUntilTheyEnd(t *testing.T) {
 func TestATicketFollowsItsPortsNewNameAndHasThePolicysLabels(t *testing.T) {
 	s := newCarrier(t, 5*node, "alert_labels: [model]\npage: [{label: tier=hospital, lines: 1}]")
 	s.play(3, degradedPorts(2))
-	s.edit(s.epoch.Inventory, func(line uint32, at *placement.Place) bool {
+	s.edit(s.epoch.Inventory, func(line uint32, at *topology.Place) bool {
 		if line/port == 2 {
 			at.Port = "new"
 		}
 		return line/port != 2 || line%4 == 0
 	})
 	s.play(3, seen{})
-	renamed, _ := s.epoch.Inventory.Group(2*port, placement.Port)
+	renamed, _ := s.epoch.Inventory.Group(2*port, topology.Port)
 	s.play(3, degradedPorts(uint32(renamed)))
 	s.expect("degraded open warning port region-0/node-0/new 12")
 	if got := s.saved[0].Labels["model"]; got != "F0" {

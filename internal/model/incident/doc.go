@@ -1,7 +1,7 @@
 // Package incident turns each window's alerts and blind lines into the few incidents that people can act on. It does no
 // I/O and reads no clock.
 //
-// docs/incidents.md has the rules. These are their finer thresholds, for windows of 10 s and pages at ten lines.
+// docs/reference/incidents.md has the rules. These are their finer thresholds, for windows of 10 s and pages at ten lines.
 //
 // # Opening and grouping
 //

@@ -8,14 +8,14 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // edit begins an epoch with those lines of an inventory that keep returns true for. It may move them.
-func (s *scene) edit(from *placement.Inventory, keep func(line uint32, at *placement.Place) bool) {
-	builder := placement.NewBuilder(s.epoch.Inventory)
+func (s *scene) edit(from *topology.Inventory, keep func(line uint32, at *topology.Place) bool) {
+	builder := topology.NewBuilder(s.epoch.Inventory)
 	for line := range uint32(from.Len()) {
 		if at := from.Place(line); keep(line, &at) {
 			must.Get(builder.Add(from.Name(line), at))
@@ -31,9 +31,9 @@ func TestLinesThatReturnToTheInventoryWarmUpLikeNewOnes(t *testing.T) {
 			s := newTown(t)
 			whole := s.epoch.Inventory
 			s.play(40, seen{})
-			s.edit(whole, func(line uint32, _ *placement.Place) bool { return int(line) >= lines })
+			s.edit(whole, func(line uint32, _ *topology.Place) bool { return int(line) >= lines })
 			s.play(away, seen{})
-			s.edit(whole, func(uint32, *placement.Place) bool { return true })
+			s.edit(whole, func(uint32, *topology.Place) bool { return true })
 			if s.play(warmUp, seen{blind: span(0, lines)}); len(s.saved) > 0 {
 				t.Errorf("%d lines, away for %d windows: %q", lines, away, s.titles())
 			}
@@ -46,7 +46,7 @@ func TestALineThatIsMovedAwayDoesNotWidenItsIncident(t *testing.T) {
 	for kind, down := range ways {
 		s := newTown(t)
 		s.play(40, down(span(0, 16)))
-		s.edit(s.epoch.Inventory, func(line uint32, at *placement.Place) bool {
+		s.edit(s.epoch.Inventory, func(line uint32, at *topology.Place) bool {
 			if line == 0 {
 				*at = s.epoch.Inventory.Place(600)
 			}
@@ -68,14 +68,14 @@ func TestACutAndSilencedWorkPageOnceThroughADayOfEdits(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		s, random := newTown(t), rand.New(rand.NewPCG(seed, 4))
-		town, names := s.epoch.Inventory, placement.SyntheticInventory(900)
-		places, arrived := map[uint32]placement.Place{}, map[uint32]int64{}
+		town, names := s.epoch.Inventory, topology.SyntheticInventory(900)
+		places, arrived := map[uint32]topology.Place{}, map[uint32]int64{}
 		for line := range uint32(town.Len()) {
 			places[line] = town.Place(line)
 		}
 		s.silences = silenceOf(incident.Place{Node: "olt-1"})
 		for next := uint32(town.Len()); next < 900; next++ {
-			somewhere := func() placement.Place { return town.Place(256 + random.Uint32N(384)) }
+			somewhere := func() topology.Place { return town.Place(256 + random.Uint32N(384)) }
 			places[next], arrived[next] = somewhere(), s.window
 			line := random.Uint32N(next)
 			if _, present := places[line]; !present {
@@ -83,7 +83,7 @@ func TestACutAndSilencedWorkPageOnceThroughADayOfEdits(t *testing.T) {
 			} else if places[line] = somewhere(); random.IntN(2) == 0 {
 				delete(places, line)
 			}
-			s.edit(names, func(line uint32, at *placement.Place) (present bool) {
+			s.edit(names, func(line uint32, at *topology.Place) (present bool) {
 				*at, present = places[line]
 				return present
 			})
@@ -116,7 +116,7 @@ func TestASilenceCoversTheLinesThatComeIntoItsPlaceAndNotThoseThatLeave(t *testi
 	town := s.epoch.Inventory
 	s.silences = silenceOf(incident.Place{Node: "olt-0", Port: "p0"})
 	s.play(1, seen{})
-	s.edit(placement.SyntheticInventory(642), func(line uint32, at *placement.Place) bool {
+	s.edit(topology.SyntheticInventory(642), func(line uint32, at *topology.Place) bool {
 		switch line {
 		case 0:
 			*at = town.Place(16)
@@ -137,7 +137,7 @@ func TestAnIncidentThatAnEditHasWidenedSwallowsNoOtherOutage(t *testing.T) {
 		for _, to := range []uint32{node, smallRegion} {
 			s, cut, other := newSmallCarrier(t), span(0, port), span(3*node, node)
 			s.play(3, down(cut))
-			s.edit(s.epoch.Inventory, func(line uint32, at *placement.Place) bool {
+			s.edit(s.epoch.Inventory, func(line uint32, at *topology.Place) bool {
 				if line < port/2 {
 					*at = s.epoch.Inventory.Place(to)
 				}
@@ -160,7 +160,7 @@ func TestADeadNodeThatIsRenamedPiecemealPagesOnce(t *testing.T) {
 			s, dead, order := newTown(t), span(0, 128), shuffled(span(0, 128), 3)
 			s.play(40, down(dead))
 			for some := range slices.Chunk(order, step) {
-				s.edit(s.epoch.Inventory, func(line uint32, at *placement.Place) bool {
+				s.edit(s.epoch.Inventory, func(line uint32, at *topology.Place) bool {
 					if slices.Contains(some, line) {
 						at.Node = "renamed"
 					}
@@ -177,7 +177,7 @@ func TestADeadNodeThatIsRenamedPiecemealPagesOnce(t *testing.T) {
 }
 
 // idsOf returns the ids that some lines of an earlier inventory have now.
-func (s *scene) idsOf(earlier *placement.Inventory, lines []uint32) (ids []uint32) {
+func (s *scene) idsOf(earlier *topology.Inventory, lines []uint32) (ids []uint32) {
 	for _, line := range lines {
 		if id, found := s.epoch.Inventory.Lookup(earlier.Name(line)); found && s.epoch.Inventory.Active(id) {
 			ids = append(ids, id)
@@ -195,7 +195,7 @@ func TestADeadNodeThatIsRetiredAndAddedAgainPagesOnce(t *testing.T) {
 			s.play(40, seen{clear: dead})
 			for some := range slices.Chunk(dead, step) {
 				for _, back := range []bool{false, true} {
-					s.edit(town, func(line uint32, at *placement.Place) bool {
+					s.edit(town, func(line uint32, at *topology.Place) bool {
 						if line <= some[len(some)-1] {
 							at.Node = name
 						}
@@ -220,9 +220,9 @@ func TestANodeThatIsAddedAgainPagesIfItsPageHasEndedOrItHasBeenWell(t *testing.T
 		s := newTown(t)
 		town := s.epoch.Inventory
 		s.play(40, seen{clear: span(0, 128)})
-		s.edit(town, func(line uint32, _ *placement.Place) bool { return line >= 128 })
+		s.edit(town, func(line uint32, _ *topology.Place) bool { return line >= 128 })
 		s.play(away, seen{})
-		s.edit(town, func(uint32, *placement.Place) bool { return true })
+		s.edit(town, func(uint32, *topology.Place) bool { return true })
 		s.play(well, seen{})
 		if s.play(1, seen{clear: span(town.Len(), 128)}); s.pages() != 2 {
 			t.Errorf("away for %d windows and well for %d: %d pages", away, well, s.pages())
@@ -244,9 +244,9 @@ func TestANewRegionPagesOnlyIfHalfOfItIsNotEvenWarmingUp(t *testing.T) {
 	} {
 		s := newTown(t)
 		whole := s.epoch.Inventory
-		s.edit(whole, func(_ uint32, at *placement.Place) bool { return at.Region == "north" })
+		s.edit(whole, func(_ uint32, at *topology.Place) bool { return at.Region == "north" })
 		s.play(40, seen{})
-		s.edit(whole, func(uint32, *placement.Place) bool { return true })
+		s.edit(whole, func(uint32, *topology.Place) bool { return true })
 		s.warming = func(lines lineset.Set) lineset.Set { return lines.Where(test.polled) }
 		for _, windows := range []int{40, 80} {
 			if s.play(windows, seen{blind: span(640, 320)}); s.pages() != test.pages {
@@ -262,9 +262,9 @@ func TestANewRegionPagesOnlyIfHalfOfItIsNotEvenWarmingUp(t *testing.T) {
 
 // moveAway begins an epoch in which the first lines of a town are on a new port of its other region.
 func (s *scene) moveAway(lines uint32) {
-	s.edit(s.epoch.Inventory, func(line uint32, at *placement.Place) bool {
+	s.edit(s.epoch.Inventory, func(line uint32, at *topology.Place) bool {
 		if line < lines {
-			*at = placement.Place{Region: "south", Node: "olt-4", Port: "spare"}
+			*at = topology.Place{Region: "south", Node: "olt-4", Port: "spare"}
 		}
 		return true
 	})

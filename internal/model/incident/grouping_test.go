@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 func TestOneCauseIsOneIncidentInItsFirstWindow(t *testing.T) {
@@ -37,9 +37,9 @@ func TestOneCauseIsOneIncidentInItsFirstWindow(t *testing.T) {
 }
 
 func TestLevelsThatTheInventoryLeavesOutAreSkipped(t *testing.T) {
-	builder := placement.NewBuilder(nil)
+	builder := topology.NewBuilder(nil)
 	for n := range 1000 {
-		place := placement.Place{}
+		place := topology.Place{}
 		if n < 500 {
 			place.Node = "n" + strconv.Itoa(n/50)
 		}
@@ -155,7 +155,7 @@ func TestModemsThatAreOffPageNobody(t *testing.T) {
 
 func TestNewLinesAreNotNewlyBlind(t *testing.T) {
 	s := newScene(t, 9*node)
-	s.epoch = epochOf(t, placement.SyntheticInventory(10*node))
+	s.epoch = epochOf(t, topology.SyntheticInventory(10*node))
 	s.play(20, seen{blind: span(9*node, node)})
 	s.expect()
 }
@@ -211,7 +211,7 @@ func BenchmarkStorm(b *testing.B) {
 		}
 	})
 	b.Run("first, lines in no order", func(b *testing.B) {
-		builder := placement.NewBuilder(nil)
+		builder := topology.NewBuilder(nil)
 		for _, line := range rand.New(rand.NewPCG(1, 1)).Perm(2_000_000) {
 			if _, err := builder.Add(s.epoch.Inventory.Name(uint32(line)), s.epoch.Inventory.Place(uint32(line))); err != nil {
 				b.Fatal(err)

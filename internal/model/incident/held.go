@@ -29,8 +29,10 @@ func (t *Tracker) followOnsets() {
 	}
 	t.onsets = slices.DeleteFunc(t.onsets, func(c Cohort) bool { return len(c.Lines) == 0 })
 	var byAge [Memory + 1]lineset.Set
-	for line := range lineset.Select(t.topology.Len(), func(at int) uint64 { return h.down(at) & t.free(at) &^ known.Word(at) }).All() {
-		byAge[bits.TrailingZeros32(^uint32(h.alerts.past(line)|h.blind.past(line)&^h.off.past(line)))].Push(line)
+	// A line that has just come back could still get an incident, and a new leader has not seen it go down.
+	troubled := func(at int) uint64 { return (h.down(at) | h.alerted(at)&^h.off.now(at)) & t.free(at) &^ known.Word(at) }
+	for line := range lineset.Select(t.topology.Len(), troubled).All() {
+		byAge[h.sinceOnset(line)].Push(line)
 	}
 	for age, lines := range byAge {
 		if len(lines) > 0 {
@@ -44,6 +46,13 @@ func (t *Tracker) followOnsets() {
 	}
 	t.unspareCutPorts()
 	t.unspared = t.unspared.Union(lineset.Select(t.topology.Len(), func(at int) uint64 { return wereSpared.Word(at) &^ t.spared.Word(at) }))
+}
+
+// sinceOnset returns how many windows have come since a line last went down, with that one, up to Memory.
+func (h *history) sinceOnset(line uint32) int {
+	down := uint32(h.alerts.past(line) | h.blind.past(line)&^h.off.past(line))
+	well := bits.TrailingZeros32(down)
+	return min(Memory, well+bits.TrailingZeros32(^(down>>well)))
 }
 
 // unspareCutPorts lets a page that has just been sent take the spared lines of the ports that it has cut.

@@ -8,6 +8,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // These are real faults that a power cut, a held ticket or planned work could hide.
@@ -35,6 +36,7 @@ func cutInPieces(t *testing.T, pieces uint32, seed uint64) *scene {
 
 // Chance can put many lost gasps on one port, so about one such cut in a hundred does page.
 func TestAPowerCutThatIsPolledInPiecesSeldomPages(t *testing.T) {
+	lengthy.Test(t)
 	pages := 0
 	for seed := range uint64(40) {
 		pages += cutInPieces(t, 30, seed).pages()

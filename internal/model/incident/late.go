@@ -42,6 +42,7 @@ func (t *Tracker) placeLate() []Change {
 	t.awaitCauses()
 	t.followOnsets()
 	t.awaitPowerCuts()
+	t.awaitLateNeighbours()
 	t.place(Fault)
 	t.pageByRules()
 	return t.changes()

@@ -186,3 +186,17 @@ func TestLinesWhoseAlertsAllComeLateAreFaultyInTheTitle(t *testing.T) {
 	s.play(6, seen{blind: cut})
 	expect("0 lines faulty and 16 without data in port north/olt-0/p0, down from 16")
 }
+
+// That ends its acknowledgement, so its history must say why.
+func TestAFaultFoundAfterwardsSaysWhenItGrowsToAWiderPlace(t *testing.T) {
+	s := newScene(t, 10*node)
+	first := s.window + 1
+	s.play(20, seen{deferred: true})
+	s.play(20, seen{})
+	for n, line := range []int{0, port, 2 * port} {
+		s.commit(s.tracker.Late(first+int64(n), true, s.clearAlerts(span(line, 1))))
+		if got := s.times(2, incident.EventGrew); got != min(n, 1) {
+			t.Errorf("with %d lines, %q has the events %v", n+1, s.saved[1].Title(), s.events[2])
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -72,6 +73,7 @@ func TestAFlappingSourceIsOneIncident(t *testing.T) {
 }
 
 func TestAFaultThatBeganUnseenGetsItsOwnIncident(t *testing.T) {
+	lengthy.Test(t)
 	for _, dark := range []int{3, 100} {
 		s := newScene(t, 2*region)
 		s.play(dark, seen{blind: span(0, 2*region)})
@@ -238,4 +240,36 @@ func observe(random *rand.Rand, troubles []trouble) (w seen) {
 		}
 	}
 	return w
+}
+
+// After loss and then an outage, some lines have no verdict for minutes, though they work.
+func TestTheLastLinesToPassAfterARepairGetNoTicketsOfTheirOwn(t *testing.T) {
+	slow, dead := span(7, 4), span(20, 1)
+	for _, stays := range [][]uint32{nil, dead} {
+		s := newScene(t, 10*node)
+		s.play(30, seen{clear: span(0, port)})
+		for range 15 {
+			w := s.record(seen{blind: slow, clear: stays})
+			w.Paused = func(lines lineset.Set) lineset.Set { return lines.In(lineset.SetOf(slow...).Word) }
+			s.step(w)
+		}
+		s.play(30, seen{clear: stays})
+		if len(s.saved) != 1+len(stays) || s.saved[0].State.Live() {
+			t.Errorf("with %d lines dead, there are %d incidents, and the pages are %q", len(stays), len(s.saved), s.titles())
+		}
+	}
+}
+
+func TestLinesThatKeepFailingKeepNoPageOpenByTheirPauses(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.play(30, seen{clear: span(0, port)})
+	for window := range 60 {
+		failing := span(7+window/3%4, 1)
+		w := s.record(seen{clear: failing, blind: lineset.Without(span(7, 4), failing)})
+		w.Paused = func(lines lineset.Set) lineset.Set { return lines }
+		s.step(w)
+	}
+	if s.saved[0].State.Live() {
+		t.Errorf("the incidents are %q", s.titles())
+	}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // An open incident follows the lines that it holds. For any other, a line stays where it was. So each move is saved.
@@ -31,12 +31,12 @@ func (t *Tracker) NewMoves() (moves []Move) {
 func (t *Tracker) HasNews() bool { return len(t.muting.marks)+len(t.moves) > 0 }
 
 // noteMoves runs once lines have been placed.
-func (t *Tracker) noteMoves(before *placement.Inventory) {
+func (t *Tracker) noteMoves(before *topology.Inventory) {
 	t.moves = nil
 	if before == nil || before == t.topology.Inventory {
 		return
 	}
-	lines := placement.CompareLines(before, t.topology.Inventory).LinesRewired
+	lines := topology.Compare(before, t.topology.Inventory).LinesRewired
 	if len(lines) == 0 {
 		return
 	}
@@ -65,7 +65,7 @@ func (m Move) precedes(next Move) bool {
 
 // Whereabouts has the places of an incident's lines, as they were while it held them.
 type Whereabouts struct {
-	*placement.Inventory
+	*topology.Inventory
 	// Moved are the lines that have been moved since, ascending, and From the positions of their former places.
 	Moved, From []uint32
 }
@@ -79,7 +79,7 @@ func (w Whereabouts) PlaceIndex(line uint32) uint32 {
 }
 
 // Place returns that place.
-func (w Whereabouts) Place(line uint32) placement.Place { return w.PlaceAt(w.PlaceIndex(line)) }
+func (w Whereabouts) Place(line uint32) topology.Place { return w.PlaceAt(w.PlaceIndex(line)) }
 
 // scope returns the narrowest scope of at least a tier, which is wider than a line, that holds a line's place.
 func (w Whereabouts) scope(least tier, line uint32) Scope {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // A muted incident has neither a ticket nor a page. It is muted as soon as silences cover all its lines, by the clock.
@@ -29,14 +29,14 @@ type MuteMark struct {
 type muting struct {
 	begun     []Silence // those that have begun by the clock, even if they are over
 	inForce   []Silence
-	briefs    []Silence            // all that have an UpTo
-	inventory *placement.Inventory // the present one, by which operators name places
-	marks     []MuteMark           // yet to be saved
+	briefs    []Silence           // all that have an UpTo
+	inventory *topology.Inventory // the present one, by which operators name places
+	marks     []MuteMark          // yet to be saved
 }
 
 // Heed takes all silences, the time and the inventory as they are now. Call it before each Step and Late,
 // and whenever a silence begins or is lifted. A Tracker that is never told mutes nothing.
-func (t *Tracker) Heed(silences []Silence, now time.Time, inventory *placement.Inventory) {
+func (t *Tracker) Heed(silences []Silence, now time.Time, inventory *topology.Inventory) {
 	m, inForce := &t.muting, InForce(silences, now)
 	same := inventory == m.inventory && slices.EqualFunc(inForce, m.inForce, func(a, b Silence) bool { return a.ID == b.ID })
 	m.inForce, m.inventory = inForce, inventory

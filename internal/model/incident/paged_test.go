@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -273,7 +273,7 @@ func TestANodeOfSmallPortsThatFailsInARecoveringStormPages(t *testing.T) {
 	for _, perPort := range []uint32{1, 8} {
 		for _, nodes := range []int{3, 5} {
 			for _, poll := range []int{1, 6, 15} {
-				s, builder := newScene(t, 10*node), placement.NewBuilder(nil)
+				s, builder := newScene(t, 10*node), topology.NewBuilder(nil)
 				for line := range uint32(10 * node) {
 					place := s.epoch.Inventory.Place(line)
 					place.Port = fmt.Sprint("port-", line/perPort)

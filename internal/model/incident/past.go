@@ -108,6 +108,9 @@ func (t *Tracker) record(lines lineset.Set, silences []Silence) []Change {
 	c.ever = c.ever.Union(lines)
 	first, change := c.ever.First(), Change{Joined: []Cohort{{t.source, joined}}, Left: joined, Events: c.events}
 	t.relocate(c, t.topology.widen(site{tierLine, first}, first, c.ever), first)
+	if !c.isNew { // It may have grown to a wider place, which ends an acknowledgement.
+		change.Events = c.events
+	}
 	c.Origin, c.Peak, c.Height, c.Updated = c.Scope, c.ever.Len(), c.ever.Len(), t.now
 	c.Size, c.Worst = t.topology.size(c.site), t.topology.worst(c.site, c.ever)
 	if owed == Critical {

@@ -62,3 +62,33 @@ func (t *Tracker) resumePaused() {
 		}
 	}
 }
+
+// pausedRemnants estimates how many of the last lines of each spent page are blind only because they have just been repaired.
+// Those are about to leave, and need no tickets. That holds only while most of the lines that have alerted of late are gone,
+// or a few that keep failing could keep the page open for good.
+func (t *Tracker) pausedRemnants(paused func(lineset.Set) lineset.Set) map[*tracked]int {
+	if paused == nil {
+		return nil
+	}
+	const each, inAll = 4, 256
+	alerted := func(at int) uint64 { return t.history.alerts.any(at, Memory) }
+	blind, asked := map[*tracked]lineset.Set{}, lineset.Set(nil)
+	for _, c := range t.cases {
+		isRemnant := c.Kind == Fault && c.Severity == Critical && c.Lines > 0 && t.spent(c)
+		if !isRemnant || len(blind) >= inAll/each || c.count(t.history.dark) == 0 {
+			continue
+		}
+		if justRepaired := c.ever.CountIn(alerted) >= 2*c.Lines; justRepaired {
+			blind[c] = LinesOf(c.cohorts).In(t.history.dark)
+			asked = asked.Union(sampleOf(blind[c], each))
+		}
+	}
+	if len(asked) == 0 {
+		return nil
+	}
+	found, working := paused(asked), map[*tracked]int{}
+	for c, lines := range blind {
+		working[c] = lines.Len() * lines.CountIn(found.Word) / lines.CountIn(asked.Word)
+	}
+	return working
+}

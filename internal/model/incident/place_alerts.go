@@ -81,7 +81,7 @@ func (t *Tracker) withDead(record *wire.Record, dead map[site]wire.Strength) []w
 }
 
 // pool returns the place with which collectors test a line: its port, or its node if it has no port or a tiny one.
-func (t topology) pool(line uint32) site {
+func (t wiring) pool(line uint32) site {
 	if port := t.holding(line); t.size(port) >= fdr.FewestInPlace {
 		return port
 	}

@@ -6,15 +6,15 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // A town has two regions. Each has two nodes of 128 lines and one of 64, in ports of 16.
 func newTown(t *testing.T) *scene {
-	s, builder := newScene(t, 640), placement.NewBuilder(nil)
+	s, builder := newScene(t, 640), topology.NewBuilder(nil)
 	for line := range uint32(640) {
-		must.Get(builder.Add(s.epoch.Inventory.Name(line), placement.Place{
+		must.Get(builder.Add(s.epoch.Inventory.Name(line), topology.Place{
 			Region: []string{"north", "south"}[line/320], Node: fmt.Sprint("olt-", line/320*3+line%320/128), Port: fmt.Sprint("p", line%320%128/16),
 		}))
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // Plan is what a silence for planned work may have besides a place and a time. The zero value has none of it.
@@ -43,13 +43,13 @@ func (l ListedLines) MarshalText() ([]byte, error) {
 func (l *ListedLines) UnmarshalText(text []byte) error {
 	packed, err := base64.StdEncoding.AppendDecode(nil, text)
 	if err == nil {
-		l.Set, _, err = lineset.DecodeSet(packed, placement.MaxLines)
+		l.Set, _, err = lineset.DecodeSet(packed, topology.MaxLines)
 	}
 	return err
 }
 
 // HoldsLine reports whether a silence is one for a line.
-func (s *Silence) HoldsLine(inventory *placement.Inventory, labels *facts.Table, line uint32) bool {
+func (s *Silence) HoldsLine(inventory *topology.Inventory, labels *facts.Table, line uint32) bool {
 	at := inventory.Place(line)
 	place := Place{Region: at.Region, Node: at.Node, Port: at.Port}
 	if s.Place.Line != "" {
@@ -62,7 +62,7 @@ func (s *Silence) HoldsLine(inventory *placement.Inventory, labels *facts.Table,
 func (s *Silence) ByLine() bool { return s.Place.Line != "" || s.PicksLines() }
 
 // PickedLines returns the lines of the inventory that a silence holds. It reads them all, unless the silence names some.
-func (s *Silence) PickedLines(inventory *placement.Inventory, labels *facts.Table) lineset.Set {
+func (s *Silence) PickedLines(inventory *topology.Inventory, labels *facts.Table) lineset.Set {
 	lines := s.Listed.Set
 	if line, known := inventory.Lookup(s.Place.Line); known && s.Place.Line != "" {
 		lines = lineset.SetOf(line)

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -162,6 +163,27 @@ func (t *Tracker) awaitPowerCuts() {
 	t.waiting = lineset.Select(t.topology.Len(), t.waiting.Word).Union(held).Bitmap()
 }
 
+// awaitLateNeighbours has a port's few new late alerts wait for the next window, if most of their collectors say that
+// its undecided lines are going off. No late list names those, so there is no power cut to join yet.
+func (t *Tracker) awaitLateNeighbours() {
+	if !slices.Contains(slices.Collect(maps.Values(t.causes)), wire.SignalLost) {
+		return
+	}
+	h := &t.history
+	fresh := lineset.Select(t.topology.Len(), func(at int) uint64 { return h.clear.Word(at) & t.free(at) &^ h.off.lately.Word(at) })
+	failed := t.topology.byHolder(fresh.Where(func(line uint32) bool { return h.alerts.past(line)>>(together+1) == 0 && !t.pagesAlone(line) }))
+	maps.DeleteFunc(failed, func(_ site, lines lineset.Set) bool { return lines.Len() >= t.policy.PageLines })
+	neighbours := lineset.Select(t.topology.Len(), func(at int) uint64 { return h.dark(at) &^ h.clear.Word(at) })
+	neighbours = neighbours.Where(func(line uint32) bool { return failed[t.topology.holding(line)] != nil })
+	waiting := lineset.Select(t.topology.Len(), t.waiting.Word)
+	for line, cause := range t.inquire(t.askCauses, neighbours.Word).answers {
+		if cause == wire.CauseAwaited {
+			waiting = waiting.Union(failed[t.topology.holding(line)])
+		}
+	}
+	t.waiting = waiting.Bitmap()
+}
+
 // judgeGasps takes one port's lines: those that have failed, those that a cut has taken for lost gasps, and those that are off.
 // A port may be polled in pieces, so the ones that were taken count again, and leave if together they are too many.
 func (s side) judgeGasps(c *tracked, failed, taken, off lineset.Set) {
@@ -169,7 +191,11 @@ func (s side) judgeGasps(c *tracked, failed, taken, off lineset.Set) {
 	for len(failed) > 0 {
 		began := h.downFor(failed.First())
 		together := func(line uint32) bool { return max(h.downFor(line)-began, began-h.downFor(line)) < recent }
-		lines, wentOff := failed.Where(together), off.Where(together).Len()
+		// A line may be blind until most of its collectors have heard that it is off.
+		blindThen := func(line uint32) bool {
+			return h.downFor(line) <= began && began <= h.blindFor(line) && h.blindFor(line) < Memory
+		}
+		lines, wentOff := failed.Where(together), off.Where(func(line uint32) bool { return together(line) || blindThen(line) }).Len()
 		failed = failed.Without(lines)
 		switch {
 		case wentOff == 0:
@@ -185,7 +211,7 @@ func (s side) judgeGasps(c *tracked, failed, taken, off lineset.Set) {
 func couldBeLostGasps(failed, off int) bool { return 2*failed <= off || failed <= min(off, 4) }
 
 // byHolder sorts some lines by the narrowest site that they share with others.
-func (t topology) byHolder(lines lineset.Set) map[site]lineset.Set {
+func (t wiring) byHolder(lines lineset.Set) map[site]lineset.Set {
 	sorted := map[site]lineset.Set{}
 	for line := range lines.All() {
 		port := t.holding(line)

@@ -201,3 +201,52 @@ func TestWeakAlertsThatGoOnDoNotWaitForEver(t *testing.T) {
 	s.play(13, seen{off: span(node, 1), weak: span(0, port)})
 	s.expect("fault open critical port region-0/node-0/port-0 48")
 }
+
+// No late list names the lines that are off. So lost gasps whose reports come late alert a window before their neighbours are off.
+func TestLostGaspsThatAlertLateWaitForTheirNeighbours(t *testing.T) {
+	street := span(0, 8*port)
+	cut := powerCut(street, 1)
+	for name, story := range map[string]struct {
+		late       []uint32
+		neighbours wire.Cause
+		waits      bool
+	}{
+		"a power cut":                      {cut.clear, wire.CauseAwaited, true},
+		"a dead port in it":                {cut.withDead(span(0, port)).clear, wire.CauseAwaited, false},
+		"neighbours that are well":         {cut.clear, "", false},
+		"only a third call neighbours off": {cut.clear, wire.PowerLost, false},
+	} {
+		begin := func() (*scene, func()) {
+			s := newScene(t, 10*node)
+			s.causes = func(_ int64, lines lineset.Set) map[uint32]wire.Cause {
+				causes := map[uint32]wire.Cause{}
+				for line := range lines.All() {
+					if causes[line] = story.neighbours; slices.Contains(story.late, line) {
+						causes[line] = wire.SignalLost
+					}
+				}
+				return causes
+			}
+			return s, func() {
+				s.play(1, seen{blind: street, undecided: street})
+				s.late(s.window, story.late)
+			}
+		}
+		s, playLate := begin()
+		if playLate(); (s.pages() == 0) != story.waits {
+			t.Errorf("%s: %q", name, s.titles())
+		}
+		if story.waits {
+			for range incident.Memory {
+				playLate()
+			}
+			if !s.holder(story.late[0]).Paging() {
+				t.Errorf("reports that are always late: %q", s.titles())
+			}
+			s, playLate = begin()
+			playLate()
+			s.play(12, cut)
+			s.expect("power open warning node region-0/node-0 384")
+		}
+	}
+}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -186,11 +186,11 @@ func TestAPortThatDiesJustAfterScatteredFaultsIsNoStormsRelapse(t *testing.T) {
 // unevenRelapses returns the draws in which a relapse over ports of 1 to 48 lines pages again, on the slowest polls.
 func unevenRelapses(t *testing.T, draws int) (again []uint64) {
 	const perNode = 255
-	builder := placement.NewBuilder(nil)
+	builder := topology.NewBuilder(nil)
 	for n := range 40 {
 		for p, size := range []int{48, 48, 48, 48, 32, 16, 8, 4, 2, 1} {
 			for line := range size {
-				must.Get(builder.Add(fmt.Sprint(n, "-", p, "-", line), placement.Place{Region: fmt.Sprint("r", n/20), Node: fmt.Sprint("n", n), Port: fmt.Sprint("p", p)}))
+				must.Get(builder.Add(fmt.Sprint(n, "-", p, "-", line), topology.Place{Region: fmt.Sprint("r", n/20), Node: fmt.Sprint("n", n), Port: fmt.Sprint("p", p)}))
 			}
 		}
 	}

@@ -19,10 +19,11 @@ func (t *Tracker) spent(c *tracked) bool {
 }
 
 // handOverRemnants takes apart the spent incidents that have stopped shrinking.
-func (t *Tracker) handOverRemnants() {
+func (t *Tracker) handOverRemnants(paused func(lineset.Set) lineset.Set) {
+	working := t.pausedRemnants(paused)
 	for _, c := range slices.Clone(t.cases) {
 		hasRemnants := c.Kind == Blind || c.Severity == Critical
-		if c.Lines == 0 || !hasRemnants || !t.spent(c) || dominant(c.count(t.history.mending), c.Lines) {
+		if c.Lines == 0 || !hasRemnants || !t.spent(c) || dominant(c.count(t.history.mending)+working[c], c.Lines) {
 			continue
 		}
 		finished := c.silenced && c.count(t.history.clear.Word) == c.Lines // Waiting would page for these as the silence ends.

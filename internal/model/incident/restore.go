@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -38,7 +39,7 @@ func (t *Tracker) NewlyMeasured() (lines lineset.Set) {
 
 // Restore takes over the incidents that are live or can still reopen, in order of id, in the present
 // inventory. The next to open will be numbered next. usual is nil if an earlier release made the changes.
-func (t *Tracker) Restore(next ID, saved []Saved, usual *Usual, inventory *placement.Inventory) {
+func (t *Tracker) Restore(next ID, saved []Saved, usual *Usual, inventory *topology.Inventory) {
 	t.next = next
 	t.makeRoom(inventory.Len())
 	for _, s := range saved {

@@ -80,6 +80,7 @@ func TestAPolicyHoldsOnlyASingleLinesTicket(t *testing.T) {
 }
 
 func TestRebootsWhoseTicketsAreHeldAddUpToNoPage(t *testing.T) {
+	lengthy.Test(t)
 	s, lines := newCarrier(t, 40*node, "ticket_after: 20m"), every(port+1, 0, 600)
 	for w := range 600 { // One more goes down in each window, for 15 minutes.
 		s.play(1, seen{clear: lines[max(0, w-90):w]})
@@ -115,6 +116,7 @@ func (s *scene) heard() (scopes []string) {
 }
 
 func TestAFirmwareWavePagesNobodyAndACutDuringItDoes(t *testing.T) {
+	lengthy.Test(t)
 	wave, cut := every(4, 1, 5*node), span(port, port)
 	model, listed := facts.Label{Name: "model", Value: "F1"}, incident.ListedLines{Set: lineset.SetOf(wave...)}
 	for name, c := range map[string]struct {

@@ -12,19 +12,20 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // The synthetic topology, in lines.
 const (
-	port   = placement.LinesPerPort
-	node   = port * placement.PortsPerNode
-	region = node * placement.NodesPerRegion
+	port   = topology.LinesPerPort
+	node   = port * topology.PortsPerNode
+	region = node * topology.NodesPerRegion
 )
 
 var schedule = wire.Schedule{Window: 10 * time.Second}
 
-func epochOf(t testing.TB, inventory *placement.Inventory) *placement.Epoch {
+func epochOf(t testing.TB, inventory *topology.Inventory) *placement.Epoch {
 	rule, err := fdr.DefaultParams(inventory.Count(), 21, 0.05)
 	if err != nil {
 		t.Fatal(err)
@@ -95,6 +96,7 @@ type scene struct {
 	commits  int
 	warming  func(lineset.Set) lineset.Set
 	causes   incident.AskCauses
+	polls    incident.AskPolls
 	wereOff  incident.AskWereOff
 	muted    map[incident.ID]bool // only under a plan
 	measured lineset.Set
@@ -104,7 +106,7 @@ type scene struct {
 // newScene starts after ten quiet windows.
 func newScene(t testing.TB, lines int) *scene {
 	s := &scene{
-		t: t, epoch: epochOf(t, placement.SyntheticInventory(lines)), window: 1000, muted: map[incident.ID]bool{},
+		t: t, epoch: epochOf(t, topology.SyntheticInventory(lines)), window: 1000, muted: map[incident.ID]bool{},
 		tracker: incident.NewTracker(incident.DefaultPolicy(), schedule), events: map[incident.ID][]incident.EventType{},
 	}
 	rule, err := fdr.NewRule(s.epoch.Rule)
@@ -143,7 +145,7 @@ func (s *scene) record(w seen) incident.Window {
 	for _, line := range slices.Sorted(maps.Keys(alerts)) {
 		record.Alerts = append(record.Alerts, wire.Alert{Line: line, E: alerts[line]})
 	}
-	return incident.Window{Record: record, Silences: s.silences, Labels: s.labels, Warming: s.warming, Causes: s.causes, WereOff: s.wereOff, Undecided: lineset.Without(slices.Compact(slices.Sorted(slices.Values(w.undecided))), slices.Sorted(slices.Values(w.blind)))}
+	return incident.Window{Record: record, Silences: s.silences, Labels: s.labels, Warming: s.warming, Causes: s.causes, Polls: s.polls, WereOff: s.wereOff, Undecided: lineset.Without(slices.Compact(slices.Sorted(slices.Values(w.undecided))), slices.Sorted(slices.Values(w.blind)))}
 }
 
 func (s *scene) play(windows int, w seen) {
@@ -221,8 +223,8 @@ func (s *scene) times(id incident.ID, what incident.EventType) (n int) {
 }
 
 // withoutLast returns the inventory that retires the last line of one.
-func withoutLast(t testing.TB, inventory *placement.Inventory) *placement.Inventory {
-	builder := placement.NewBuilder(inventory)
+func withoutLast(t testing.TB, inventory *topology.Inventory) *topology.Inventory {
+	builder := topology.NewBuilder(inventory)
 	for line := range uint32(inventory.Len() - 1) {
 		if _, err := builder.Add(inventory.Name(line), inventory.Place(line)); err != nil {
 			t.Fatal(err)

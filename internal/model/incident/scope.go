@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // Level is a tier of the topology.
@@ -69,7 +69,7 @@ const (
 
 var tierLevels = []Level{LevelLine, LevelPort, LevelNode, LevelRegion, LevelNetwork}
 
-func (t tier) placement() placement.Level { return placement.Port + placement.Level(t-tierPort) }
+func (t tier) placement() topology.Level { return topology.Port + topology.Level(t-tierPort) }
 
 // site is a Scope without its names.
 type site struct {
@@ -81,17 +81,17 @@ var network = site{tier: tierNetwork}
 
 func (s Scope) site() site { return site{tier(slices.Index(tierLevels, s.Level)), s.ID} }
 
-// topology answers questions about sites. As groups do not know their parents,
+// wiring answers questions about sites. As groups do not know their parents,
 // each question comes with a line that lies within the site.
-type topology struct{ *placement.Inventory }
+type wiring struct{ *topology.Inventory }
 
 // above returns the next wider site that the inventory names for the line.
-func (t topology) above(s site, line uint32) site {
+func (t wiring) above(s site, line uint32) site {
 	return t.from(s.tier+1, line)
 }
 
 // from returns the line's narrowest site of at least a tier.
-func (t topology) from(least tier, line uint32) site {
+func (t wiring) from(least tier, line uint32) site {
 	if least == tierLine {
 		return site{tierLine, line}
 	}
@@ -104,10 +104,10 @@ func (t topology) from(least tier, line uint32) site {
 }
 
 // holding returns the narrowest site that a line shares with others.
-func (t topology) holding(line uint32) site { return t.from(tierPort, line) }
+func (t wiring) holding(line uint32) site { return t.from(tierPort, line) }
 
 // widen returns the narrowest site that holds one, in which the line first lies, and some more lines.
-func (t topology) widen(s site, first uint32, lines lineset.Set) site {
+func (t wiring) widen(s site, first uint32, lines lineset.Set) site {
 	for line := range lines.All() {
 		for t.from(s.tier, line) != s {
 			s = t.above(s, first)
@@ -116,17 +116,17 @@ func (t topology) widen(s site, first uint32, lines lineset.Set) site {
 	return s
 }
 
-func (t topology) size(s site) int {
+func (t wiring) size(s site) int {
 	switch s.tier {
 	case tierLine:
 		return 1
 	case tierNetwork:
 		return t.Count()
 	}
-	return t.GroupSize(s.tier.placement(), placement.GroupID(s.id))
+	return t.GroupSize(s.tier.placement(), topology.GroupID(s.id))
 }
 
-func (t topology) scope(s site, line uint32) Scope {
+func (t wiring) scope(s site, line uint32) Scope {
 	scope := Scope{Level: tierLevels[s.tier], ID: s.id}
 	place := t.Place(line)
 	names := []string{t.Name(line), place.Port, place.Node, place.Region}

@@ -7,13 +7,13 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // Search looks for what an operator has typed: an incident's id, a line's whole name, or else part of a text in any case.
 // The texts are an incident's title, metric, notes and operators, and the names, places, addresses and labels of its lines.
 type Search struct {
-	topology
+	wiring
 	facts  *facts.Table
 	term   facts.Term
 	text   string // in lower case
@@ -24,8 +24,8 @@ type Search struct {
 }
 
 // NewSearch prepares to look for a text that is not empty.
-func NewSearch(inventory *placement.Inventory, known *facts.Table, text string) *Search {
-	s := &Search{topology: topology{inventory}, facts: known, term: known.Term(text), text: strings.ToLower(text)}
+func NewSearch(inventory *topology.Inventory, known *facts.Table, text string) *Search {
+	s := &Search{wiring: wiring{inventory}, facts: known, term: known.Term(text), text: strings.ToLower(text)}
 	s.places, s.tried = map[uint32]bool{}, lineset.NewBitmap(inventory.Len())
 	_, err := strconv.ParseUint(strings.TrimPrefix(text, "#"), 10, 64)
 	s.number = err == nil

@@ -28,6 +28,7 @@ func (s *scene) polling(pattern string, lines []uint32, background seen) {
 }
 
 func TestWithSlowPollsALineThatHasBeenGatheredStaysSoUnlessItFailsOutright(t *testing.T) {
+	lengthy.Test(t)
 	for pattern, news := range map[string]bool{"xx": false, "x..xx": false, "X": true, "x.....X": true} {
 		s, broken := summarised(t)
 		s.alerting("x........x........x", span(7, 1), broken)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // Silence keeps the lines of a place from paging for a while. It changes no
@@ -63,7 +63,7 @@ func InForce(silences []Silence, at time.Time) (held []Silence) {
 }
 
 // silencedLines returns the lines that some silences hold, or nil if there are no silences.
-func (t topology) silencedLines(silences []Silence, labels *facts.Table) lineset.Bitmap {
+func (t wiring) silencedLines(silences []Silence, labels *facts.Table) lineset.Bitmap {
 	if len(silences) == 0 {
 		return nil
 	}
@@ -93,12 +93,12 @@ func (t topology) silencedLines(silences []Silence, labels *facts.Table) lineset
 }
 
 // under reports whether some silences hold a line.
-func (t topology) under(silences []Silence, labels *facts.Table, line uint32) bool {
+func (t wiring) under(silences []Silence, labels *facts.Table, line uint32) bool {
 	return firstFor(silences, t.Inventory, labels, line) >= 0
 }
 
 // firstFor returns the position of the first of some silences that holds a line, or -1.
-func firstFor(silences []Silence, inventory *placement.Inventory, labels *facts.Table, line uint32) int {
+func firstFor(silences []Silence, inventory *topology.Inventory, labels *facts.Table, line uint32) int {
 	for n := range silences {
 		if silences[n].HoldsLine(inventory, labels, line) {
 			return n
@@ -108,8 +108,8 @@ func firstFor(silences []Silence, inventory *placement.Inventory, labels *facts.
 }
 
 // resilence looks again only at the lines that are new, or have moved, since an earlier inventory. Every window can have its own.
-func (t *Tracker) resilence(before *placement.Inventory) {
-	d := placement.CompareLines(before, t.topology.Inventory)
+func (t *Tracker) resilence(before *topology.Inventory) {
+	d := topology.Compare(before, t.topology.Inventory)
 	t.silenced = append(t.silenced, make(lineset.Bitmap, max(0, len(t.held)-len(t.silenced)))...)
 	t.silenced.Exclude(lineset.SetOf(d.LinesRewired...))
 	for _, line := range slices.Concat(d.LinesAdded, d.LinesRewired) {
@@ -126,9 +126,9 @@ type Mute struct {
 }
 
 // Cover says whether silences that are InForce together cover some lines, wherever the inventory has those.
-func Cover(inForce []Silence, lines lineset.Set, inventory *placement.Inventory, labels *facts.Table) Mute {
+func Cover(inForce []Silence, lines lineset.Set, inventory *topology.Inventory, labels *facts.Table) Mute {
 	needed := -1
-	var covered *placement.Place // A storm's lines come place by place.
+	var covered *topology.Place // A storm's lines come place by place.
 	for line := range lines.All() {
 		at := inventory.Place(line)
 		if covered != nil && *covered == at {
@@ -156,7 +156,7 @@ type heldLines struct {
 }
 
 // heldUntil sorts some lines by the last of their silences to end.
-func heldUntil(silences []Silence, lines lineset.Set, inventory *placement.Inventory, labels *facts.Table) []heldLines {
+func heldUntil(silences []Silence, lines lineset.Set, inventory *topology.Inventory, labels *facts.Table) []heldLines {
 	silences = slices.SortedStableFunc(slices.Values(silences), func(a, b Silence) int {
 		_, first := a.Span()
 		_, second := b.Span()
@@ -167,7 +167,7 @@ func heldUntil(silences []Silence, lines lineset.Set, inventory *placement.Inven
 		held[n+1].by = &silences[n]
 	}
 	byLine := slices.ContainsFunc(silences, func(s Silence) bool { return s.ByLine() })
-	var known placement.Place // A storm's lines come place by place.
+	var known topology.Place // A storm's lines come place by place.
 	var group *heldLines
 	for line := range lines.All() {
 		if at := inventory.Place(line); group == nil || byLine || at != known {

@@ -128,13 +128,13 @@ type district struct {
 
 // census counts some lines by district.
 type census struct {
-	topology
+	wiring
 	byID  [tierNetwork + 1][]*district // with gaps
 	tiers [tierNetwork + 1][]*district // in the order of their first lines
 }
 
-func (t topology) takeCensus(parts []part) *census {
-	c := &census{topology: t}
+func (t wiring) takeCensus(parts []part) *census {
+	c := &census{wiring: t}
 	for _, p := range parts {
 		for line := range p.Lines.All() {
 			d := c.of(t.holding(line), line)

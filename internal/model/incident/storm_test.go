@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -25,7 +26,7 @@ func (s *scene) holder(line uint32) *saved {
 const smallRegion, smallCarrier = 5 * node, 15 * node
 
 func newSmallCarrier(t *testing.T) *scene {
-	s, builder := newScene(t, smallCarrier), placement.NewBuilder(nil)
+	s, builder := newScene(t, smallCarrier), topology.NewBuilder(nil)
 	committees := make([]placement.Committee, 30)
 	for line := range uint32(smallCarrier) {
 		place := s.epoch.Inventory.Place(line)

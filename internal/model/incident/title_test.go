@@ -3,7 +3,7 @@ package incident_test
 import (
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -36,7 +36,7 @@ func TestAnIncidentFollowsItsLinesToAnotherPlace(t *testing.T) {
 		s := newScene(t, 10*node)
 		s.play(3, seen{clear: span(0, port)})
 		before := s.epoch.Inventory
-		builder := placement.NewBuilder(before)
+		builder := topology.NewBuilder(before)
 		for line := range uint32(before.Len()) {
 			place := before.Place(line)
 			if line < moved {

@@ -30,10 +30,14 @@ type Window struct {
 	Warming func(lineset.Set) lineset.Set
 	// Paused, if set, returns those of a few blind lines that work, but have failed too often to pass yet.
 	Paused func(lineset.Set) lineset.Set
+	// Repaired, if set, reports whether most of a place's collectors have lately vouched for its repair. It must not wait for them.
+	Repaired func(Repair) bool
 	// Faulty, if set, reports whether a line's fault is still active. One at a shared address ends without a verdict.
 	Faulty func(line uint32) bool
 	// Causes, if set, is asked about lines that have begun to alert.
 	Causes AskCauses
+	// Polls, if set with Causes, is asked about lines that have just gone blind.
+	Polls AskPolls
 	// WereOff, if set, is asked before old alerts page.
 	WereOff AskWereOff
 	// AroundOutage, if set, visits the windows of a short outage that ended with one, and HindsightMargin on each side.
@@ -79,7 +83,7 @@ type Tracker struct {
 	held    lineset.Bitmap // the lines that are in an incident
 
 	epoch      *placement.Epoch
-	topology   topology
+	topology   wiring
 	active     lineset.Bitmap
 	rewired    bool // the epoch has changed since the scopes were last checked
 	labels     *facts.Table
@@ -102,6 +106,7 @@ type Tracker struct {
 	pastCuts   map[site]int64
 
 	askCauses AskCauses
+	askPolls  AskPolls
 	causes    map[uint32]wire.Cause // of the lines that were asked about, for the alerts being placed
 	waiting   lineset.Bitmap        // the lines that get no incident before their causes have come
 	answered  lineset.Set           // the lines whose cause has not been awaited all through their trouble. A new leader waits once more.
@@ -148,12 +153,12 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 		t.measureLone(w.Warming)
 		t.resumePaused()
 		t.notePauses(w.Paused)
-		t.handOverRemnants()
+		t.handOverRemnants(w.Paused)
 		t.place(Blind)
 		t.placeSlow()
 		t.noteStrays()
 		t.placeUnmeasured(w.Warming)
-		t.placeDegraded()
+		t.placeDegraded(w.Repaired)
 		t.usual.fade()
 	} else {
 		t.raiseOutage()
@@ -176,7 +181,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 			return err
 		}
 		t.rewired, t.places.lines = true, nil
-		t.epoch, t.topology, t.decisive = epoch, topology{epoch.Inventory}, t.policy.decisive(rule, t.schedule.Window)
+		t.epoch, t.topology, t.decisive = epoch, wiring{epoch.Inventory}, t.policy.decisive(rule, t.schedule.Window)
 		t.active = t.topology.ActiveLines()
 		t.makeRoom(t.topology.Len())
 	}
@@ -190,7 +195,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 	}
 	t.window, t.source, t.now = w.Window, w.Window, t.schedule.End(w.Window).UTC()
 	t.darkPorts, t.unspared, t.lost = nil, nil, w.Lost
-	t.askCauses, t.askWereOff = w.Causes, w.WereOff
+	t.askCauses, t.askPolls, t.askWereOff = w.Causes, w.Polls, w.WereOff
 	t.history.add(t.readPlaces(w), t.topology.Len(), t.decisive)
 	t.history.markWork(t.silenced)
 	return nil

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -13,9 +13,9 @@ import (
 // newSmallPortsOf has forty nodes.
 func newSmallPortsOf(t *testing.T, linesPerPort, ports uint32) *scene {
 	perNode := linesPerPort * ports
-	s, builder := newScene(t, int(40*perNode)), placement.NewBuilder(nil)
+	s, builder := newScene(t, int(40*perNode)), topology.NewBuilder(nil)
 	for line := range 40 * perNode {
-		must.Get(builder.Add(s.epoch.Inventory.Name(line), placement.Place{Region: "r", Node: fmt.Sprint("n", line/perNode), Port: fmt.Sprint("p", line/linesPerPort%ports)}))
+		must.Get(builder.Add(s.epoch.Inventory.Name(line), topology.Place{Region: "r", Node: fmt.Sprint("n", line/perNode), Port: fmt.Sprint("p", line/linesPerPort%ports)}))
 	}
 	s.epoch = epochOf(t, builder.Build())
 	return s

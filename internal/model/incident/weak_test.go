@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -141,11 +141,11 @@ func TestLimitNoiseThatAPortSharesForFourWindowsPages(t *testing.T) {
 // A dead place's first alerts can be too weak to open anything. They are still in one place, and not spread thinly.
 func TestOneStrayLineDoesNotWidenACutWhoseFirstAlertsAreWeak(t *testing.T) {
 	t.Parallel()
-	builder := placement.NewBuilder(nil)
+	builder := topology.NewBuilder(nil)
 	for line := range 1280 {
-		must.Get(builder.Add(fmt.Sprint("L", line), placement.Place{Region: fmt.Sprint("r", line/256), Node: fmt.Sprint("n", line/32), Port: fmt.Sprint(line / 8)}))
+		must.Get(builder.Add(fmt.Sprint("L", line), topology.Place{Region: fmt.Sprint("r", line/256), Node: fmt.Sprint("n", line/32), Port: fmt.Sprint(line / 8)}))
 	}
-	play := func(inventory *placement.Inventory, cut []uint32, want string) {
+	play := func(inventory *topology.Inventory, cut []uint32, want string) {
 		s := newScene(t, inventory.Count())
 		s.epoch = epochOf(t, inventory)
 		s.play(10, seen{clear: []uint32{0}})
@@ -154,14 +154,14 @@ func TestOneStrayLineDoesNotWidenACutWhoseFirstAlertsAreWeak(t *testing.T) {
 		s.expect(fmt.Sprintf("fault open warning %s 1", s.saved[0].Scope), want)
 	}
 	play(builder.Build(), span(160, 32), "fault open critical node r0/n5 32")
-	play(placement.SyntheticInventory(10*node), span(port, port), "fault open critical port region-0/node-0/port-1 48")
+	play(topology.SyntheticInventory(10*node), span(port, port), "fault open critical port region-0/node-0/port-1 48")
 }
 
 func TestABurstOfWeakAlertsInOnePlaceDoesNotHideARegionsThinFault(t *testing.T) {
 	t.Parallel()
-	builder := placement.NewBuilder(nil)
+	builder := topology.NewBuilder(nil)
 	for line := range 1280 {
-		must.Get(builder.Add(fmt.Sprint("L", line), placement.Place{Region: fmt.Sprint("r", line/256), Node: fmt.Sprint("n", line/32), Port: fmt.Sprint(line / 8)}))
+		must.Get(builder.Add(fmt.Sprint("L", line), topology.Place{Region: fmt.Sprint("r", line/256), Node: fmt.Sprint("n", line/32), Port: fmt.Sprint(line / 8)}))
 	}
 	inventory := builder.Build()
 	var thin []uint32

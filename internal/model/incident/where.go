@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // worstPlaces is how many places a page names.
@@ -31,7 +31,7 @@ func (i *Incident) Where() string {
 }
 
 // worst returns the nodes of a wide site that have most of some lines, or the ports of a node.
-func (t topology) worst(within site, lines lineset.Set) (shares []Share) {
+func (t wiring) worst(within site, lines lineset.Set) (shares []Share) {
 	if within.tier <= tierPort {
 		return nil
 	}
@@ -93,7 +93,7 @@ type Row struct {
 }
 
 // Distinct keeps only the last id that each name has among some lines. A line gets a new id when it is retired and put back.
-func Distinct(inventory *placement.Inventory, lines lineset.Set) lineset.Set {
+func Distinct(inventory *topology.Inventory, lines lineset.Set) lineset.Set {
 	retired, last := lines.Where(func(line uint32) bool { return !inventory.Active(line) }), map[string]uint32{}
 	for line := range retired.All() {
 		name := inventory.Name(line)
@@ -133,7 +133,7 @@ func Breakdown(where Whereabouts, level Level, now, earlier []Cohort) []Row {
 	})
 	rows := make([]Row, len(counts.all))
 	for n, c := range counts.all {
-		size := max(c.ever, topology{where.Inventory}.size(c.site)) // Its lines may have left it since.
+		size := max(c.ever, wiring{where.Inventory}.size(c.site)) // Its lines may have left it since.
 		rows[n] = Row{where.scope(least, c.line), c.now, c.ever, size, c.onset}
 	}
 	return rows

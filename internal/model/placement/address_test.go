@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -15,19 +16,19 @@ func TestABadAddressIsRefusedByItsRow(t *testing.T) {
 		"High Street 4", "modem.example", "192.0.2.256", "192.0.2.07", "192.0.2.0/24", "192.0.2.1:0", "192.0.2.1:65536", "192.0.2.1:",
 		"0.0.0.0", "::", "::ffff:0.0.0.0", "224.0.0.1", "255.255.255.255", "fe80::1", "2001:db8::1%eth0",
 	} {
-		_, err := ReadInventory(strings.NewReader("line,address\nA,192.0.2.1\nB,"+bad+"\n"), nil)
+		_, err := topology.ReadInventory(strings.NewReader("line,address\nA,192.0.2.1\nB,"+bad+"\n"), nil)
 		wantError(t, err, "row 3", bad)
 	}
 }
 
-func exported(v *Inventory) string {
+func exported(v *topology.Inventory) string {
 	var text strings.Builder
-	must.Do(WriteInventory(&text, v, v.Listed, slices.Values(v.ActiveIDs())))
+	must.Do(topology.WriteInventory(&text, v, v.Listed, slices.Values(v.ActiveIDs())))
 	return text.String()
 }
 
 func TestAFirstEpochCarriesFactsAndAnExportReadsBackUnchanged(t *testing.T) {
-	first := must.Get(ReadInventory(strings.NewReader(`line;Address;Ping Limit;Fibre-Cable;customer;
+	first := must.Get(topology.ReadInventory(strings.NewReader(`line;Address;Ping Limit;Fibre-Cable;customer;
 A;192.0.2.1;5;c1;"=HYPERLINK(""x"")"
 @B;;;N/A;"High
 Street 4, left"
@@ -44,7 +45,7 @@ D,,,,192.0.2.4,,,,xf2ed7590cb628c09
 	if got := exported(must.Get(UnmarshalEpoch(must.Get(dealt.MarshalBinary()))).Inventory); got != want {
 		t.Errorf("the export is\n%s", got)
 	}
-	again := must.Get(ReadInventory(strings.NewReader(want), first))
+	again := must.Get(topology.ReadInventory(strings.NewReader(want), first))
 	for line := range uint32(again.Len()) {
 		if patch, differs := first.Listed.PatchTo(again.Listed, line); differs || !first.Active(line) {
 			t.Errorf("line %s reads back with %+v", again.Name(line), patch)
@@ -59,11 +60,11 @@ func TestBadLabelsAndPingLimitsAreRefusedByTheirRows(t *testing.T) {
 		"line,note\nA,1\nB,\x07\n":                              "row 3: note",
 		"line,note\nA,1\nB," + strings.Repeat("x", 1025) + "\n": "row 3: note",
 	} {
-		_, err := ReadInventory(strings.NewReader(file), nil)
+		_, err := topology.ReadInventory(strings.NewReader(file), nil)
 		wantError(t, err, want)
 	}
 	for _, bad := range []string{"0", "-1", "fast", "5/s", "50%", "Inf", "1e9"} {
-		_, err := ReadInventory(strings.NewReader("line,ping_limit\nA,1\nB,"+bad+"\n"), nil)
+		_, err := topology.ReadInventory(strings.NewReader("line,ping_limit\nA,1\nB,"+bad+"\n"), nil)
 		wantError(t, err, "row 3", bad, "ping_limit")
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // A poller or a stream serves whole devices. So a port's lines are on one committee, and a
@@ -13,8 +15,8 @@ import (
 const slack = 0.2
 
 // indivisible reports whether a place is a port. One with more lines than a collector should have is no real port.
-func (v *Inventory) indivisible(place uint32) bool {
-	return v.places.At(place).Port != "" && v.placeSizes.At(place) <= comfortable
+func indivisible(v *topology.Inventory, place uint32) bool {
+	return v.PlaceAt(place).Port != "" && v.PlaceSize(place) <= comfortable
 }
 
 // moveLines houses the lines that have no committee or the wrong one, and evens out
@@ -54,29 +56,29 @@ func (s *step) takers() map[string][]int {
 type housing struct {
 	*step
 	// These are by place.
-	node  []GroupID // a port with no node is a node of its own, and loose lines have noGroup
-	rank  []uint32  // an order in which a node's places are adjacent
-	whole []bool    // its lines must be on one committee
-	home  []uint32  // the committee that has most of its lines
+	node  []topology.GroupID // a port with no node is a node of its own, and loose lines have NoGroup
+	rank  []uint32           // an order in which a node's places are adjacent
+	whole []bool             // its lines must be on one committee
+	home  []uint32           // the committee that has most of its lines
 	// nodeHomes has the committees that a node is on.
-	nodeHomes map[GroupID][]int
+	nodeHomes map[topology.GroupID][]int
 }
 
 func newHousing(s *step) *housing {
 	v := s.Inventory
-	places := v.places.Len()
+	places := v.PlaceCount()
 	h := &housing{
-		step: s, node: slices.Repeat([]GroupID{noGroup}, places), rank: make([]uint32, places), whole: make([]bool, places),
-		home: slices.Repeat([]uint32{nowhere}, places), nodeHomes: map[GroupID][]int{},
+		step: s, node: slices.Repeat([]topology.GroupID{topology.NoGroup}, places), rank: make([]uint32, places), whole: make([]bool, places),
+		home: slices.Repeat([]uint32{nowhere}, places), nodeHomes: map[topology.GroupID][]int{},
 	}
 	if !s.Whole {
 		return h
 	}
 	order := make([]uint32, places)
 	for place := range uint32(places) {
-		order[place], h.whole[place], h.node[place] = place, v.indivisible(place), v.groupsOf.At(place)[Node]
-		if h.node[place] == noGroup && h.whole[place] {
-			h.node[place] = GroupID(v.sizes[Node].Len()) + v.groupsOf.At(place)[Port]
+		order[place], h.whole[place], h.node[place] = place, indivisible(v, place), groupAt(v, place, topology.Node)
+		if h.node[place] == topology.NoGroup && h.whole[place] {
+			h.node[place] = topology.GroupID(v.GroupCount(topology.Node)) + groupAt(v, place, topology.Port)
 		}
 	}
 	slices.SortStableFunc(order, func(a, b uint32) int { return cmp.Compare(h.node[a], h.node[b]) })
@@ -86,7 +88,7 @@ func newHousing(s *step) *housing {
 	return h
 }
 
-func (h *housing) placeOf(line uint32) uint32 { return h.Inventory.placeOf.At(line) }
+func (h *housing) placeOf(line uint32) uint32 { return h.Inventory.PlaceIndex(line) }
 
 // A vote finds the committee that has most of a place's lines, in one pass, by Boyer and Moore's method.
 type vote struct {
@@ -116,7 +118,7 @@ func (h *housing) evict(takers map[string][]int) map[string][]uint32 {
 	}
 	votes := slices.Repeat([]vote{{home: nowhere}}, len(h.home))
 	for id, home := range h.homes {
-		if line, place := uint32(id), h.placeOf(uint32(id)); h.node[place] != noGroup && welcome(line, home) {
+		if line, place := uint32(id), h.placeOf(uint32(id)); h.node[place] != topology.NoGroup && welcome(line, home) {
 			votes[place].cast(home)
 		}
 	}
@@ -150,7 +152,7 @@ func (h *housing) evict(takers map[string][]int) map[string][]uint32 {
 func (h *housing) byNode(lines []uint32) (nodes [][]uint32, loose []uint32) {
 	var keys []uint64
 	for _, line := range lines {
-		if place := h.placeOf(line); h.node[place] == noGroup {
+		if place := h.placeOf(line); h.node[place] == topology.NoGroup {
 			loose = append(loose, line)
 		} else {
 			keys = append(keys, uint64(h.rank[place])<<32|uint64(line))
@@ -335,4 +337,10 @@ func (d *district) spare(s *stock, heavy, light int) (lines []uint32) {
 		}
 	}
 	return nil
+}
+
+// groupAt returns a place's group, or topology.NoGroup.
+func groupAt(v *topology.Inventory, place uint32, level topology.Level) topology.GroupID {
+	group, _ := v.GroupAt(place, level)
+	return group
 }

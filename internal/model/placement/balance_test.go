@@ -6,18 +6,19 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // nodes lists nodes of so many lines each, on ports of 16.
-func nodes(previous *Inventory, sizes ...int) *Inventory {
+func nodes(previous *topology.Inventory, sizes ...int) *topology.Inventory {
 	text := []byte("line,node,port\n")
 	for node, size := range sizes {
 		for i := range size {
 			text = fmt.Appendf(text, "L%d-%d,n%d,%d\n", node, i, node, i/16)
 		}
 	}
-	return must.Get(ReadInventory(strings.NewReader(string(text)), previous))
+	return must.Get(topology.ReadInventory(strings.NewReader(string(text)), previous))
 }
 
 func heaviest(e *Epoch) (load int) {
@@ -69,8 +70,8 @@ func TestChangesKeepPortsAndNodesTogether(t *testing.T) {
 }
 
 func TestARewiredLineFollowsItsPortOnceItIsFreeToMove(t *testing.T) {
-	read := func(portOfA int, previous *Inventory) *Inventory {
-		return must.Get(ReadInventory(strings.NewReader(fmt.Sprintf("line,port\na,%d\nb,1\nc,1\nd,1\ne,2\nf,2\ng,2\n", portOfA)), previous))
+	read := func(portOfA int, previous *topology.Inventory) *topology.Inventory {
+		return must.Get(topology.ReadInventory(strings.NewReader(fmt.Sprintf("line,port\na,%d\nb,1\nc,1\nd,1\ne,2\nf,2\ng,2\n", portOfA)), previous))
 	}
 	e := must.Get(dealt(read(1, nil), SyntheticCollectors(6), 3, Key{}))
 	held := last(must.Get(settle(e, pinned(e, 0), func(d *Draft) error { return d.SetInventory(read(2, e.Inventory)) })))

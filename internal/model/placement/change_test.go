@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -101,7 +102,7 @@ func witnesses(before, after *Epoch, line uint32) (count int) {
 func TestNewLinesMoveNoOthers(t *testing.T) {
 	e := must.Get(Synthetic(20_000, 420, 21, Key{}))
 	after := last(must.Get(settle(e, Constraints{}, func(d *Draft) error {
-		return d.SetInventory(must.Get(ReadInventory(lineList(50, 20_200), e.Inventory)))
+		return d.SetInventory(must.Get(topology.ReadInventory(lineList(50, 20_200), e.Inventory)))
 	})))
 	d := Compare(e, after)
 	if len(d.LinesAdded) != 200 || len(d.LinesRetired) != 50 || len(d.LinesMoved) != 0 || d.Seats != 0 || after.Rule.Lines != 20_150 {
@@ -297,7 +298,7 @@ func TestNewcomersAfterADepartureFormNoCommitteeUnlessTrusted(t *testing.T) {
 
 func TestRosterRefusals(t *testing.T) {
 	rule := must.Get(fdr.DefaultParams(10, 3, DefaultAlpha))
-	e := must.Get(NewEpoch(SyntheticInventory(10), hosted(1, 1, 1), rule, Key{}))
+	e := must.Get(NewEpoch(topology.SyntheticInventory(10), hosted(1, 1, 1), rule, Key{}))
 	a, b := e.Collectors[0], e.Collectors[1]
 	for want, third := range map[string]Collector{
 		"from one host": {Name: "x", Host: a.Host, Succeeds: "c2-0"},
@@ -325,14 +326,14 @@ func TestAnyEditsKeepTheTableWhole(t *testing.T) {
 	lengthy.Test(t)
 	rapid.Check(t, func(t *rapid.T) {
 		rule := must.Get(fdr.DefaultParams(120, 5, DefaultAlpha))
-		current := must.Get(NewEpoch(SyntheticInventory(120), hosted(slices.Repeat([]int{3, 1, 2}, 5)...), rule, Key{}))
+		current := must.Get(NewEpoch(topology.SyntheticInventory(120), hosted(slices.Repeat([]int{3, 1, 2}, 5)...), rule, Key{}))
 		var staged *Epoch
 		for round := range 25 {
 			d, n := NewDraft(current, staged), rapid.IntRange(0, 12).Draw(t, "n")
 			var err error
 			switch rapid.IntRange(0, 9).Draw(t, "edit") {
 			case 0:
-				current, staged = editLines(current, staged, must.Get(ReadInventory(lineList(n*5, n*20+3), current.Inventory)))
+				current, staged = editLines(current, staged, must.Get(topology.ReadInventory(lineList(n*5, n*20+3), current.Inventory)))
 				d = NewDraft(current, staged)
 			case 1:
 				err = enrol(fmt.Sprintf("new-%d-", round), n)(d)

@@ -3,35 +3,22 @@ package placement
 import (
 	"math/bits"
 
-	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // Difference is what changes between two epochs, by line and collector id.
 type Difference struct {
-	LinesAdded, LinesRetired []uint32
-	LinesMoved               []uint32 // to another committee
-	LinesEvacuated           []uint32 // likewise, but from one that is not worth waiting with
-	LinesRewired             []uint32 // to another place in the topology
-	Enrolled, Retired        []uint32
-	Amended                  int // collectors whose details change
-	Seats                    int // that get a new member, in committees that have lines
-}
-
-// CompareLines returns the lines that a later inventory has added, retired and rewired.
-func CompareLines(before, after *Inventory) (d Difference) {
-	d.LinesAdded = lineset.Select(after.Len(), func(at int) uint64 { return after.active[at] &^ before.active.Word(at) }).IDs()
-	d.LinesRetired = lineset.Select(before.Len(), func(at int) uint64 { return before.active[at] &^ after.active.Word(at) }).IDs()
-	for line := range after.placeOf.Unlike(&before.placeOf) {
-		if before.Active(line) && after.Active(line) {
-			d.LinesRewired = append(d.LinesRewired, line)
-		}
-	}
-	return d
+	topology.Difference
+	LinesMoved        []uint32 // to another committee
+	LinesEvacuated    []uint32 // likewise, but from one that is not worth waiting with
+	Enrolled, Retired []uint32
+	Amended           int // collectors whose details change
+	Seats             int // that get a new member, in committees that have lines
 }
 
 // Compare returns the difference between an epoch and a later one.
 func Compare(before, after *Epoch) Difference {
-	d, was, now := CompareLines(before.Inventory, after.Inventory), before.homeIndex(), after.homeIndex()
+	d, was, now := Difference{Difference: topology.Compare(before.Inventory, after.Inventory)}, before.homeIndex(), after.homeIndex()
 	for line := range now.Unlike(was) {
 		switch from := was.At(line); {
 		case from == 0 || now.At(line) == 0:
@@ -65,5 +52,5 @@ func (d Difference) NeedsWarmUp() bool { return len(d.LinesMoved)+d.Seats > 0 }
 
 // Empty reports whether nothing changes.
 func (d Difference) Empty() bool {
-	return !d.NeedsWarmUp() && len(d.LinesAdded)+len(d.LinesRetired)+len(d.LinesEvacuated)+len(d.LinesRewired)+len(d.Enrolled)+len(d.Retired)+d.Amended == 0
+	return !d.NeedsWarmUp() && d.Difference.Empty() && len(d.LinesEvacuated)+len(d.Enrolled)+len(d.Retired)+d.Amended == 0
 }

@@ -55,7 +55,7 @@ func Holding(current, next *Epoch, constraints Constraints) (lines []uint32) {
 		wanted := next.Committees[c]
 		seatsWait := wanted.Stale != 0 || next.Widening() || slices.ContainsFunc(wanted.Members, func(id uint32) bool { return next.Collectors[id].Leaving })
 		for _, line := range committee.Lines {
-			if !wanted.Evacuated && (seatsWait && constraints.Fragile.Has(line) || constraints.Pinned.Has(line) && (wanted.Closed || next.Inventory.served(next.Inventory.placeOf.At(line), regional) != wanted.Region)) {
+			if !wanted.Evacuated && (seatsWait && constraints.Fragile.Has(line) || constraints.Pinned.Has(line) && (wanted.Closed || served(next.Inventory, next.Inventory.PlaceIndex(line), regional) != wanted.Region)) {
 				holding.Add(line)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // Key is the secret from which committees are drawn.
@@ -32,13 +33,13 @@ func (k Key) stream(purpose string, epoch uint64) *rand.Rand {
 
 // NewEpoch returns epoch 1: it deals the collectors into committees of rule.PerLine
 // as [Fleet.Size] plans them, and each region's lines among its committees.
-func NewEpoch(inventory *Inventory, collectors []Collector, rule fdr.Params, key Key) (*Epoch, error) {
+func NewEpoch(inventory *topology.Inventory, collectors []Collector, rule fdr.Params, key Key) (*Epoch, error) {
 	return deal(&Epoch{Inventory: inventory, Collectors: slices.Clone(collectors), Rule: rule, Whole: true, key: key})
 }
 
 // NewScatteredEpoch is NewEpoch with each line dealt by itself, as in a cluster from before format 4 that has not
 // been regrouped. Its loads are equal however few the ports, which tests and simulations rely on.
-func NewScatteredEpoch(inventory *Inventory, collectors []Collector, rule fdr.Params, key Key) (*Epoch, error) {
+func NewScatteredEpoch(inventory *topology.Inventory, collectors []Collector, rule fdr.Params, key Key) (*Epoch, error) {
 	return deal(&Epoch{Inventory: inventory, Collectors: slices.Clone(collectors), Rule: rule, key: key})
 }
 

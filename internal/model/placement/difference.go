@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/support/varints"
 )
 
 // An epoch is mostly stored as its difference from an earlier one, its base. That is
@@ -79,16 +80,16 @@ func (e *Epoch) MarshalAfter(base *Epoch) ([]byte, error) {
 		return nil, err
 	}
 	was, v := base.Inventory, e.Inventory
-	body := append(appendText(nil, string(header)), e.key[:]...)
-	body = binary.AppendUvarint(v.appendPlaces(body, was.places.Len()), uint64(v.Len()-was.Len()))
+	body := append(varints.AppendText(nil, string(header)), e.key[:]...)
+	body = binary.AppendUvarint(v.AppendPlaces(body, was.PlaceCount()), uint64(v.Len()-was.Len()))
 	for id := was.Len(); id < v.Len(); id++ {
-		body = appendText(body, v.Name(uint32(id)))
+		body = varints.AppendText(body, v.Name(uint32(id)))
 	}
 	changed, homes := e.changedSince(base).IDs(), e.homeIndex()
 	body = binary.AppendUvarint(body, uint64(len(changed)))
 	var lastLine, lastPlace uint32
 	for _, line := range changed {
-		place := v.placeOf.At(line)
+		place := v.PlaceIndex(line)
 		body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(line-lastLine)), uint64(homes.At(line)))
 		body = binary.AppendVarint(body, int64(place)-int64(lastPlace))
 		lastLine, lastPlace = line, place
@@ -111,7 +112,7 @@ func (e *Epoch) changedSince(base *Epoch) lineset.Bitmap {
 	for line := range e.homeIndex().Unlike(base.homeIndex()) {
 		changed.Add(line)
 	}
-	for line := range e.Inventory.placeOf.Unlike(&base.Inventory.placeOf) {
+	for line := range e.Inventory.PlacedUnlike(base.Inventory) {
 		changed.Add(line)
 	}
 	return changed
@@ -133,7 +134,7 @@ func splitDifference(data []byte) (base uint64, packed []byte, _ error) {
 }
 
 // openDifference returns a difference's header, and the decoder of what follows.
-func openDifference(data []byte) (header differenceHeader, _ *decoder, _ error) {
+func openDifference(data []byte) (header differenceHeader, _ *varints.Reader, _ error) {
 	_, packed, err := splitDifference(data)
 	if err != nil {
 		return header, nil, err
@@ -142,8 +143,8 @@ func openDifference(data []byte) (header differenceHeader, _ *decoder, _ error) 
 	if err != nil {
 		return header, nil, err
 	}
-	d := &decoder{body: bufio.NewReader(bytes.NewReader(body)), size: len(body)}
-	if err = json.Unmarshal(d.take(d.count()), &header); err == nil && header.Epoch == nil {
+	d := varints.NewReader(bufio.NewReader(bytes.NewReader(body)), len(body))
+	if err = json.Unmarshal(d.Take(d.Count()), &header); err == nil && header.Epoch == nil {
 		err = errors.New("its header is empty")
 	}
 	return header, d, err

@@ -8,17 +8,18 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // Edited returns the epoch, under a new number, with the lines of an inventory that was built on its own.
 // No line and no seat moves. If some should, as when a line is rewired to another port, the result is
 // [Change.Unfinished], and a move follows. why is its reason, unless e has unfinished work of its own.
-func (e *Epoch) Edited(inventory *Inventory, number uint64, first int64, why Change) (*Epoch, error) {
+func (e *Epoch) Edited(inventory *topology.Inventory, number uint64, first int64, why Change) (*Epoch, error) {
 	return e.EditedWithPast(func(uint64) *Epoch { return nil }, inventory, number, first, why)
 }
 
 // EditedWithPast is Edited, and gives a line that returns its last committee even long after its retirement.
-func (e *Epoch) EditedWithPast(past Past, inventory *Inventory, number uint64, first int64, why Change) (*Epoch, error) {
+func (e *Epoch) EditedWithPast(past Past, inventory *topology.Inventory, number uint64, first int64, why Change) (*Epoch, error) {
 	next := e.derive()
 	next.Number, next.Edit = number, Edit{Move: e.Move(), Epoch: number, First: first}
 	if !e.Change.Unfinished {
@@ -43,11 +44,11 @@ func (e *Epoch) Rebased(base *Epoch, withdrawn []uint32, number uint64) (*Epoch,
 		return next, nil
 	}
 	if len(withdrawn) > 0 {
-		fewer, without := e.Inventory.amend(), e.derive()
+		fewer, without := e.Inventory.Amend(), e.derive()
 		for _, line := range withdrawn {
-			fewer.retire(line)
+			fewer.Retire(line)
 		}
-		without.retireLines(e, fewer.done(), withdrawn)
+		without.retireLines(e, fewer.Done(), withdrawn)
 		e = without
 	}
 	return next, next.takeLines(e, base.Inventory, base.home)
@@ -57,7 +58,7 @@ func (e *Epoch) Rebased(base *Epoch, withdrawn []uint32, number uint64) (*Epoch,
 func (e *Epoch) home(line uint32) uint32 { return e.homeIndex().At(line) - 1 }
 
 // retireLines gives e, which was derived from base, an inventory in which some of its lines are retired.
-func (e *Epoch) retireLines(base *Epoch, inventory *Inventory, lines []uint32) {
+func (e *Epoch) retireLines(base *Epoch, inventory *topology.Inventory, lines []uint32) {
 	e.Inventory, e.Committees = inventory, slices.Clone(base.Committees)
 	e.shareSeats(base)
 	e.linesOnce.Do(func() { e.homeOf = base.homeIndex().Fork() })
@@ -65,7 +66,7 @@ func (e *Epoch) retireLines(base *Epoch, inventory *Inventory, lines []uint32) {
 }
 
 // takeLines gives e, which was derived from base, another inventory. New lines go to their preferred committees, if they can.
-func (e *Epoch) takeLines(base *Epoch, inventory *Inventory, preferred func(line uint32) uint32) (err error) {
+func (e *Epoch) takeLines(base *Epoch, inventory *topology.Inventory, preferred func(line uint32) uint32) (err error) {
 	if inventory.Count() == 0 {
 		return errors.New("no line would be left")
 	}
@@ -75,7 +76,7 @@ func (e *Epoch) takeLines(base *Epoch, inventory *Inventory, preferred func(line
 	if _, err := fdr.NewRule(e.Rule); err != nil { // A lone clear fault must still alert among so many lines.
 		return err
 	}
-	d := CompareLines(base.Inventory, inventory)
+	d := topology.Compare(base.Inventory, inventory)
 	e.retireLines(base, inventory, d.LinesRetired)
 	arrivals := e.newArrivals(slices.Concat(d.LinesAdded, d.LinesRewired))
 	e.rehouse(d.LinesAdded, arrivals.house(len(d.LinesAdded), preferred))
@@ -135,22 +136,22 @@ type arrivals struct {
 }
 
 func (e *Epoch) newArrivals(lines []uint32) *arrivals {
-	v, few, placeIn := e.Inventory, new(Inventory).amend(), map[uint32]uint32{}
+	v, few, placeIn := e.Inventory, new(topology.Inventory).Amend(), map[uint32]uint32{}
 	for _, line := range lines {
-		place := v.placeOf.At(line)
+		place := v.PlaceIndex(line)
 		if _, known := placeIn[place]; !known {
-			placeIn[place] = few.addPlace(v.places.At(place))
+			placeIn[place] = few.AddPlace(v.PlaceAt(place))
 		}
-		few.put(few.issue(""), placeIn[place])
+		few.Put(few.Issue(""), placeIn[place])
 	}
 	model := e.derive()
-	model.Inventory = few.done()
+	model.Inventory = few.Done()
 	s := newStep(model, slices.Repeat([]uint32{nowhere}, len(lines)), Constraints{})
 	for c, committee := range e.Committees {
 		s.loads[c] = len(committee.Lines)
 	}
 	a := &arrivals{epoch: e, lines: lines, model: newHousing(s), takers: s.takers()}
-	if slices.ContainsFunc(a.model.node, func(node GroupID) bool { return node != noGroup }) {
+	if slices.ContainsFunc(a.model.node, func(node topology.GroupID) bool { return node != topology.NoGroup }) {
 		a.findNeighbours(placeIn)
 	}
 	return a
@@ -158,18 +159,18 @@ func (e *Epoch) newArrivals(lines []uint32) *arrivals {
 
 // findNeighbours tells the model which committees have the other lines of its ports and nodes.
 func (a *arrivals) findNeighbours(placeIn map[uint32]uint32) {
-	v, h, nodeIn := a.epoch.Inventory, a.model, map[GroupID]GroupID{}
-	near, arriving := lineset.NewBitmap(v.places.Len()), lineset.NewBitmap(v.Len())
+	v, h, nodeIn := a.epoch.Inventory, a.model, map[topology.GroupID]topology.GroupID{}
+	near, arriving := lineset.NewBitmap(v.PlaceCount()), lineset.NewBitmap(v.Len())
 	for real, place := range placeIn {
-		if h.whole[place] = v.indivisible(real); h.whole[place] {
+		if h.whole[place] = indivisible(v, real); h.whole[place] {
 			near.Add(real)
 		}
-		if node := v.groupsOf.At(real)[Node]; node != noGroup {
+		if node := groupAt(v, real, topology.Node); node != topology.NoGroup {
 			nodeIn[node] = h.node[place]
 		}
 	}
-	for real, groups := range v.groupsOf.All {
-		if _, wanted := nodeIn[groups[Node]]; wanted {
+	for real := range uint32(v.PlaceCount()) {
+		if _, wanted := nodeIn[groupAt(v, real, topology.Node)]; wanted {
 			near.Add(real)
 		}
 	}
@@ -179,17 +180,17 @@ func (a *arrivals) findNeighbours(placeIn map[uint32]uint32) {
 		if place, wanted := placeIn[real]; wanted {
 			h.home[place] = home
 		}
-		if node, wanted := nodeIn[v.groupsOf.At(real)[Node]]; wanted && !slices.Contains(h.nodeHomes[node], int(home)) {
+		if node, wanted := nodeIn[groupAt(v, real, topology.Node)]; wanted && !slices.Contains(h.nodeHomes[node], int(home)) {
 			h.nodeHomes[node] = append(h.nodeHomes[node], int(home))
 		}
 	}
-	for line, real := range v.placeOf.All {
+	for line, real := range v.PlaceIndexes {
 		if !near.Has(real) || arriving.Has(line) {
 			continue
 		}
 		switch home := a.epoch.homeOf.At(line) - 1; {
-		case !a.takes(home, v.served(real, h.regional)):
-		case !v.indivisible(real):
+		case !a.takes(home, served(v, real, h.regional)):
+		case !indivisible(v, real):
 			neighbour(real, home)
 		case ports[real] == nil:
 			ports[real] = &vote{home, 1}

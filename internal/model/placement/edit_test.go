@@ -9,12 +9,13 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // SetInventory edits the lines under a draft, as the log does for a change that has both lines and a move.
-func (d *Draft) SetInventory(inventory *Inventory) (err error) {
+func (d *Draft) SetInventory(inventory *topology.Inventory) (err error) {
 	if d.current, err = d.current.Edited(inventory, d.current.Number, 1, Change{}); err != nil {
 		return err
 	}
@@ -27,7 +28,7 @@ func (d *Draft) SetInventory(inventory *Inventory) (err error) {
 }
 
 // editLines returns the epochs that a replica has after an edit. staged may be nil.
-func editLines(current, staged *Epoch, inventory *Inventory) (_, _ *Epoch) {
+func editLines(current, staged *Epoch, inventory *topology.Inventory) (_, _ *Epoch) {
 	number := current.Number + 1
 	if staged != nil {
 		number = staged.Number + 1
@@ -51,14 +52,14 @@ func throughLog(t rapid.TB, base, e *Epoch) *Epoch {
 	return got
 }
 
-func anyEdit(t *rapid.T, v *Inventory) *Inventory {
-	b := NewEditor(v)
+func anyEdit(t *rapid.T, v *topology.Inventory) *topology.Inventory {
+	b := topology.NewEditor(v)
 	for _, n := range rapid.SliceOfNDistinct(rapid.IntRange(1, 2600), 1, 30, rapid.ID).Draw(t, "lines") {
 		if port := rapid.IntRange(-20, 60).Draw(t, "port"); port < 0 {
 			_, _, err := b.Retire(fmt.Sprint("line-", n))
 			must.Do(err)
 		} else {
-			must.Get(b.Add(fmt.Sprint("line-", n), Place{"region-0", fmt.Sprint("node-", port/PortsPerNode), fmt.Sprint("port-", port%PortsPerNode)}))
+			must.Get(b.Add(fmt.Sprint("line-", n), topology.Place{Region: "region-0", Node: fmt.Sprint("node-", port/topology.PortsPerNode), Port: fmt.Sprint("port-", port%topology.PortsPerNode)}))
 		}
 	}
 	return b.Build()
@@ -67,7 +68,7 @@ func anyEdit(t *rapid.T, v *Inventory) *Inventory {
 func TestDifferencesGiveTheSameEpochOneByOneAndAllAtOnceAndRememberThePast(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	first := must.Get(NewEpoch(SyntheticInventory(2100), SyntheticCollectors(30), must.Get(fdr.DefaultParams(2100, 5, DefaultAlpha)), Key{}))
+	first := must.Get(NewEpoch(topology.SyntheticInventory(2100), SyntheticCollectors(30), must.Get(fdr.DefaultParams(2100, 5, DefaultAlpha)), Key{}))
 	whole := must.Get(first.MarshalBinary())
 	first = must.Get(UnmarshalEpoch(whole))
 	rapid.Check(t, func(t *rapid.T) {
@@ -87,9 +88,9 @@ func TestDifferencesGiveTheSameEpochOneByOneAndAllAtOnceAndRememberThePast(t *te
 			t.Fatal("all at once, they give another epoch, or change their base")
 		}
 		for line := range uint32(end.Inventory.Len()) {
-			node, _ := end.Inventory.Group(line, Node)
+			node, _ := end.Inventory.Group(line, topology.Node)
 			if found, _ := end.Inventory.Lookup(end.Inventory.Name(line)); end.Inventory.Active(line) && found != line ||
-				end.Inventory.GroupSize(Node, node) != last(history).Inventory.GroupSize(Node, node) {
+				end.Inventory.GroupSize(topology.Node, node) != last(history).Inventory.GroupSize(topology.Node, node) {
 				t.Fatalf("line %d is not found, or its node has the wrong size", line)
 			}
 		}
@@ -111,10 +112,10 @@ func TestDifferencesGiveTheSameEpochOneByOneAndAllAtOnceAndRememberThePast(t *te
 
 func TestAnEditRevisesOnlyItsCommitteeAndCallsForAMoveOnlyIfALineIsAstray(t *testing.T) {
 	t.Parallel()
-	e := must.Get(NewEpoch(SyntheticInventory(20_000), SyntheticCollectors(30), must.Get(fdr.DefaultParams(20_000, 5, DefaultAlpha)), Key{}))
+	e := must.Get(NewEpoch(topology.SyntheticInventory(20_000), SyntheticCollectors(30), must.Get(fdr.DefaultParams(20_000, 5, DefaultAlpha)), Key{}))
 	neighbour, stranger := e.Committees[3].Lines[0], e.Committees[4].Lines[0]
 	put := func(name string) *Epoch {
-		b := NewEditor(e.Inventory)
+		b := topology.NewEditor(e.Inventory)
 		must.Get(b.Add(name, e.Inventory.Place(neighbour)))
 		next, _ := editLines(e, nil, b.Build())
 		return next
@@ -149,14 +150,14 @@ func TestTheLinesOfANewRegionAwaitItsCommittee(t *testing.T) {
 
 func TestAnEditIsRefusedIfALoneClearFaultWouldNoLongerAlert(t *testing.T) {
 	t.Parallel()
-	e := must.Get(NewEpoch(SyntheticInventory(100), SyntheticCollectors(63), must.Get(fdr.DefaultParams(100, 63, 1e-6)), Key{}))
-	_, err := e.Edited(must.Get(ReadInventory(lineList(0, 50_000), e.Inventory)), 2, 1, Change{})
+	e := must.Get(NewEpoch(topology.SyntheticInventory(100), SyntheticCollectors(63), must.Get(fdr.DefaultParams(100, 63, 1e-6)), Key{}))
+	_, err := e.Edited(must.Get(topology.ReadInventory(lineList(0, 50_000), e.Inventory)), 2, 1, Change{})
 	wantError(t, err, "a lone clear fault would not alert")
 }
 
 func FuzzDifference(f *testing.F) {
 	e := must.Get(Synthetic(100, 10, 5, Key{}))
-	data := must.Get(must.Get(e.Edited(must.Get(ReadInventory(lineList(50, 120), e.Inventory)), 2, 1, Change{})).MarshalAfter(e))
+	data := must.Get(must.Get(e.Edited(must.Get(topology.ReadInventory(lineList(50, 120), e.Inventory)), 2, 1, Change{})).MarshalAfter(e))
 	_, packed, _ := splitDifference(data)
 	f.Add(must.Get(differenceUnpacker.DecodeAll(packed, nil)))
 	f.Fuzz(func(t *testing.T, body []byte) {
@@ -168,16 +169,16 @@ func FuzzDifference(f *testing.F) {
 }
 
 func TestForceDoesNotPassToAMoveThatAnEditCallsFor(t *testing.T) {
-	current := must.Get(NewEpoch(SyntheticInventory(20_000), SyntheticCollectors(30), must.Get(fdr.DefaultParams(20_000, 5, DefaultAlpha)), Key{}))
+	current := must.Get(NewEpoch(topology.SyntheticInventory(20_000), SyntheticCollectors(30), must.Get(fdr.DefaultParams(20_000, 5, DefaultAlpha)), Key{}))
 	draft := NewDraft(current, nil)
 	draft.Force()
 	staged := must.Get(draft.Step(Constraints{}))
 	if staged.Change.Unfinished {
 		t.Fatal("the forced step is not its change's last")
 	}
-	editor := NewEditor(current.Inventory)
+	editor := topology.NewEditor(current.Inventory)
 	for _, committee := range current.Committees { // A port's lines belong on one committee.
-		must.Get(editor.Add(current.Inventory.Name(committee.Lines[0]), Place{"region-0", "node-0", "new"}))
+		must.Get(editor.Add(current.Inventory.Name(committee.Lines[0]), topology.Place{Region: "region-0", Node: "node-0", Port: "new"}))
 	}
 	if _, staged = editLines(current, staged, editor.Build()); !staged.Change.Forced || !staged.Change.Unfinished {
 		t.Fatalf("after the edit, the staged change is %+v", staged.Change)

@@ -3,19 +3,18 @@ package placement
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math"
-	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/paged"
+	"github.com/quorvet/quorvet/internal/support/varints"
 )
 
 // An encoded epoch is epochMagic, a version byte and one zstd frame of:
@@ -48,19 +47,11 @@ func (e *Epoch) MarshalBinary() ([]byte, error) {
 		return nil, err
 	}
 	v := e.Inventory
-	body := appendText(make([]byte, 0, len(header)+2*v.Len()), string(header))
-	body = v.appendPlaces(append(body, e.key[:]...), 0)
-	body = binary.AppendUvarint(body, uint64(v.Len()))
-	for id := range uint32(v.Len()) {
-		body = append(body, byte(len(v.Name(id))))
-	}
-	parts := [][]byte{body} // The names are most of it, and need no copy.
-	for _, page := range v.names.pages {
-		parts = append(parts, page.text)
-	}
+	body := varints.AppendText(make([]byte, 0, len(header)+2*v.Len()), string(header))
+	parts := v.AppendNames(v.AppendPlaces(append(body, e.key[:]...), 0))
 	body = make([]byte, 0, 4*v.Len())
 	var previous int64
-	for _, place := range v.placeOf.All {
+	for _, place := range v.PlaceIndexes {
 		body = binary.AppendVarint(body, int64(place)-previous)
 		previous = int64(place)
 	}
@@ -75,7 +66,7 @@ func (e *Epoch) MarshalBinary() ([]byte, error) {
 		}
 	}
 	body = append(binary.AppendUvarint(body, uint64(len(listed))), listed...)
-	body = v.appendLives(body, e.Number)
+	body = v.AppendLives(body, e.Number)
 	return appendPacked(append([]byte(epochMagic), epochVersion), append(parts, body)...)
 }
 
@@ -94,32 +85,6 @@ func appendPacked(head []byte, parts ...[]byte) ([]byte, error) {
 	}
 	err = packer.Close()
 	return packed.Bytes(), err
-}
-
-// appendPlaces encodes all places but the first so many.
-func (v *Inventory) appendPlaces(body []byte, known int) []byte {
-	body = binary.AppendUvarint(body, uint64(v.places.Len()-known))
-	for id := known; id < v.places.Len(); id++ {
-		place := v.places.At(uint32(id))
-		body = appendText(appendText(appendText(body, place.Region), place.Node), place.Port)
-	}
-	return body
-}
-
-func (v *Inventory) appendLives(body []byte, epoch uint64) []byte {
-	var lives []byte
-	var count, last uint32
-	for line, l := range v.lives.All {
-		if l != (life{}) {
-			lives = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(lives, uint64(line-last)), l.from), l.until)
-			count, last = count+1, line
-		}
-	}
-	return append(binary.AppendUvarint(binary.AppendUvarint(body, cmp.Or(v.livesFrom, epoch)), uint64(count)), lives...)
-}
-
-func appendText(b []byte, text string) []byte {
-	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
 }
 
 // UnmarshalEpoch decodes an epoch, and checks that it is consistent.
@@ -151,7 +116,7 @@ func versionOf(data []byte) (byte, error) {
 }
 
 // openWhole returns an epoch's header and key, and the decoder of what follows.
-func openWhole(packed []byte) (*Epoch, *decoder, error) {
+func openWhole(packed []byte) (*Epoch, *varints.Reader, error) {
 	var frame zstd.Header
 	if err := frame.Decode(packed); err != nil {
 		return nil, nil, err
@@ -162,11 +127,11 @@ func openWhole(packed []byte) (*Epoch, *decoder, error) {
 		return nil, nil, err
 	}
 	const unstated = 256 // A frame need not state a size under this.
-	d, e := &decoder{body: bufio.NewReaderSize(unpacker, 64<<10), size: int(min(max(frame.FrameContentSize, unstated), math.MaxUint32))}, &Epoch{}
-	if err := json.Unmarshal(d.take(d.count()), e); err != nil {
+	d, e := varints.NewReader(bufio.NewReaderSize(unpacker, 64<<10), int(min(max(frame.FrameContentSize, unstated), math.MaxUint32))), &Epoch{}
+	if err := json.Unmarshal(d.Take(d.Count()), e); err != nil {
 		return nil, nil, err
 	}
-	d.fill(e.key[:])
+	d.Fill(e.key[:])
 	return e, d, nil
 }
 
@@ -175,21 +140,24 @@ func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := new(Inventory).amend()
-	d.places(v)
-	d.names(v)
-	homes := d.placesAndHomes(v, len(e.Committees))
-	if v.Listed, err = d.facts(version, v.Inventory); err != nil {
+	v := topology.ReadLines(d)
+	homes, active := make([]uint32, v.Len()), lineset.NewBitmap(v.Len())
+	for id := range homes {
+		if homes[id] = uint32(d.Number(len(e.Committees))) - 1; homes[id] != nowhere {
+			active.Add(uint32(id))
+		}
+	}
+	v.Activate(active)
+	if v.Listed, err = readFacts(d, version, v.Inventory); err != nil {
 		return nil, err
 	}
 	if version >= livesVersion {
-		d.lives(v)
+		v.ReadLives(d)
 	}
-	if err := d.end(); err != nil {
+	if err := d.End(); err != nil {
 		return nil, err
 	}
-	v.livesFrom = cmp.Or(v.livesFrom, e.Number)
-	e.Inventory = v.done()
+	e.Inventory = v.DoneIn(e.Number)
 	e.setLines(homes)
 	for id := range homes {
 		homes[id]++
@@ -230,121 +198,4 @@ func (e *Epoch) check() error {
 		}
 	}
 	return nil
-}
-
-// decoder reads a body. After a failure it returns zeros.
-type decoder struct {
-	body *bufio.Reader
-	// size is at least the body's.
-	size   int
-	failed bool
-}
-
-// number reads a value from 0 to limit.
-func (d *decoder) number(limit int) int {
-	value, err := d.uvarint()
-	if d.failed = d.failed || err != nil || value > uint64(limit); d.failed {
-		return 0
-	}
-	return int(value)
-}
-
-// count reads a number of items, each of which takes at least a byte.
-func (d *decoder) count() int { return d.number(d.size) }
-
-func (d *decoder) fill(into []byte) {
-	_, err := io.ReadFull(d.body, into)
-	d.failed = d.failed || err != nil
-}
-
-func (d *decoder) take(n int) []byte {
-	if d.failed = d.failed || n > d.size; d.failed {
-		return nil
-	}
-	taken := make([]byte, n)
-	d.fill(taken)
-	return taken
-}
-
-func (d *decoder) text() string { return string(d.take(d.count())) }
-
-// end fails unless all was well, and all has been read.
-func (d *decoder) end() error {
-	if _, end := d.body.ReadByte(); d.failed || !errors.Is(end, io.EOF) {
-		return errors.New("the inventory is malformed")
-	}
-	return nil
-}
-
-func (d *decoder) places(into *amendment) {
-	for left := d.count(); left > 0 && !d.failed; left-- {
-		into.addPlace(Place{Region: d.text(), Node: d.text(), Port: d.text()})
-	}
-}
-
-// names reads all of a new inventory's, a page at a time.
-func (d *decoder) names(into *amendment) {
-	for lengths := range slices.Chunk(d.take(d.count()), namesPerPage) {
-		page := nameList{text: d.take(sum(lengths, func(length byte) int { return int(length) })), ends: make([]uint16, 0, namesPerPage)}
-		if d.failed {
-			return
-		}
-		end := 0
-		for _, length := range lengths {
-			page.mark(end, end+int(length))
-			end += int(length)
-		}
-		into.names.pages, into.names.count = append(into.names.pages, page), into.names.count+uint32(len(lengths))
-	}
-}
-
-// placesAndHomes puts all of a new inventory's lines, and returns their committees.
-func (d *decoder) placesAndHomes(into *amendment, committees int) (homes []uint32) {
-	places, homes := make([]uint32, into.Len()), make([]uint32, into.Len())
-	var place uint32
-	for id := range places {
-		place = d.step(place, into.places.Len())
-		places[id] = place
-	}
-	into.placeOf, into.active = paged.Of(places), lineset.NewBitmap(len(places))
-	sizes := make([]int32, into.places.Len())
-	for id := range homes {
-		if homes[id] = uint32(d.number(committees)) - 1; homes[id] != nowhere {
-			into.active.Add(uint32(id))
-			sizes[places[id]]++
-		}
-	}
-	for place, size := range sizes {
-		into.resize(uint32(place), size)
-	}
-	return homes
-}
-
-// uvarint is quick for the numbers of one byte, which most are.
-func (d *decoder) uvarint() (uint64, error) {
-	if first, err := d.body.ReadByte(); first < 0x80 {
-		return uint64(first), err
-	}
-	_ = d.body.UnreadByte() // It has just been read.
-	return binary.ReadUvarint(d.body)
-}
-
-// step reads a value below limit, which is stored as a step from the last.
-func (d *decoder) step(last uint32, limit int) uint32 {
-	folded, err := d.uvarint() // The sign is in the lowest bit.
-	value := int64(last) + (int64(folded>>1) ^ -int64(folded&1))
-	if d.failed = d.failed || err != nil || value < 0 || value >= int64(limit); d.failed {
-		return 0
-	}
-	return uint32(value)
-}
-
-func (d *decoder) lives(into *amendment) {
-	epoch := func() uint64 { return uint64(d.number(math.MaxInt)) }
-	into.livesFrom = epoch()
-	line := 0
-	for range d.number(into.Len()) {
-		line += d.number(into.Len() - 1 - line)
-		into.lives.Set(uint32(line), life{from: epoch(), until: epoch()})
-	}
 }

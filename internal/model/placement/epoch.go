@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/paged"
 )
 
@@ -88,11 +89,11 @@ type Change struct {
 // Epoch fixes everything that deciding a window depends on. It must not be
 // changed once it is in use.
 type Epoch struct {
-	Number     uint64      `json:"number"`
-	Inventory  *Inventory  `json:"-"`
-	Collectors []Collector `json:"collectors"`
-	Committees []Committee `json:"committees"`
-	Rule       fdr.Params  `json:"rule"`
+	Number     uint64              `json:"number"`
+	Inventory  *topology.Inventory `json:"-"`
+	Collectors []Collector         `json:"collectors"`
+	Committees []Committee         `json:"committees"`
+	Rule       fdr.Params          `json:"rule"`
 
 	// Compromised is the share of liars that the fleet was sized for.
 	Compromised float64 `json:"compromised"`

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // A RegionPlan is how one region is served, and what depends on its collectors.
@@ -181,10 +183,10 @@ func (t *seating) byChoice(standing map[string]int) int {
 // Pollers returns how many collectors test the lines of the median node, and of the node with most. Both are 0 if no line has a node.
 func (e *Epoch) Pollers() (median, most int) {
 	v := e.Inventory
-	committees, latest := make([]int, v.sizes[Node].Len()), make([]int, v.sizes[Node].Len())
+	committees, latest := make([]int, v.GroupCount(topology.Node)), make([]int, v.GroupCount(topology.Node))
 	for c, committee := range e.Committees {
 		for _, line := range committee.Lines {
-			if node, named := v.Group(line, Node); named && latest[node] != c+1 {
+			if node, named := v.Group(line, topology.Node); named && latest[node] != c+1 {
 				committees[node], latest[node] = committees[node]+1, c+1
 			}
 		}

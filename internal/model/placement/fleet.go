@@ -3,6 +3,8 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // Fleet is what sizing needs to know. It does not depend on the key.
@@ -42,9 +44,9 @@ func EvenFleet(collectors, hosts, lines int) Fleet {
 }
 
 // FleetOf describes the collectors that are not retired, and the lines that they are to test.
-func FleetOf(collectors []Collector, inventory *Inventory) Fleet {
+func FleetOf(collectors []Collector, inventory *topology.Inventory) Fleet {
 	f := Fleet{groups: groupsOf(collectors, func(id uint32) bool { return !collectors[id].Retired })}
-	f.demands = inventory.demands(f.Regional(), true)
+	f.demands = demands(inventory, f.Regional(), true)
 	return f
 }
 
@@ -61,7 +63,7 @@ func (e *Epoch) Fleet() Fleet { return e.fleetOf(func(uint32) bool { return true
 
 func (e *Epoch) fleetOf(counts func(id uint32) bool) Fleet {
 	stays := func(id uint32) bool { return !e.Collectors[id].Retired && !e.Collectors[id].Leaving && counts(id) }
-	return Fleet{groups: groupsOf(e.Collectors, stays), demands: e.Inventory.demands(e.Regional(), e.Whole)}
+	return Fleet{groups: groupsOf(e.Collectors, stays), demands: demands(e.Inventory, e.Regional(), e.Whole)}
 }
 
 // groupsOf returns the groups of some collectors, by vantage and then the largest hosts first.
@@ -91,32 +93,33 @@ func groupsOf(collectors []Collector, counts func(id uint32) bool) (groups []gro
 }
 
 // demands sums the lines by region, or all as one unless regions bind.
-func (v *Inventory) demands(regional, whole bool) (demands []demand) {
+func demands(v *topology.Inventory, regional, whole bool) (demands []demand) {
 	indexOf := map[string]int{}
-	for id, size := range v.placeSizes.All {
+	for id := range uint32(v.PlaceCount()) {
+		size := v.PlaceSize(id)
 		if size == 0 {
 			continue
 		}
-		region := v.served(id, regional)
+		region := served(v, id, regional)
 		at, known := indexOf[region]
 		if !known {
 			at, indexOf[region], demands = len(demands), len(demands), append(demands, demand{region: region})
 		}
-		if demands[at].lines += int(size); whole && v.indivisible(id) {
+		if demands[at].lines += size; whole && indivisible(v, id) {
 			size = 1
 		}
-		demands[at].parts += int(size)
+		demands[at].parts += size
 	}
 	slices.SortFunc(demands, func(a, b demand) int { return cmp.Compare(a.region, b.region) })
 	return demands
 }
 
 // served returns the region whose committees test the lines of a place.
-func (v *Inventory) served(place uint32, regional bool) string {
+func served(v *topology.Inventory, place uint32, regional bool) string {
 	if !regional {
 		return ""
 	}
-	return v.places.At(place).Region
+	return v.PlaceAt(place).Region
 }
 
 // Regional reports whether some collector has a region.

@@ -44,9 +44,9 @@ func (e *Epoch) FoldsInto(next *Epoch) bool { return next.IsEdit() && next.Move(
 
 // Fold returns what next lacks of e, which FoldsInto it.
 func (e *Epoch) Fold(next *Epoch) Fold {
-	f := Fold{Number: e.Number, Rule: e.Rule, Edit: e.Edit, change: e.Change, quotas: e.Quotas, issued: e.Inventory.Len(), places: e.Inventory.places.Len()}
-	for line := range e.Inventory.placeOf.Unlike(&next.Inventory.placeOf) {
-		f.rewired = append(f.rewired, [2]uint32{line, e.Inventory.placeOf.At(line)})
+	f := Fold{Number: e.Number, Rule: e.Rule, Edit: e.Edit, change: e.Change, quotas: e.Quotas, issued: e.Inventory.Len(), places: e.Inventory.PlaceCount()}
+	for line := range e.Inventory.PlacedUnlike(next.Inventory) {
+		f.rewired = append(f.rewired, [2]uint32{line, e.Inventory.PlaceIndex(line)})
 	}
 	for i, c := range e.Committees {
 		if after := next.Committees[i]; after.Revision != c.Revision {
@@ -126,31 +126,21 @@ func (e *Epoch) Storable() *Epoch {
 	if e.unfolded == nil {
 		return e
 	}
-	own, later, was := e.unfolded.folds[0], e.Inventory, new(Inventory).amend()
-	for place := range uint32(own.places) {
-		was.addPlace(later.places.At(place))
-	}
-	places := later.placeOf.Fork()
+	own := e.unfolded.folds[0]
+	was := e.Inventory.Rewind(e.Number, own.issued, own.places)
 	for _, f := range slices.Backward(e.unfolded.folds) {
 		for _, rewired := range f.rewired {
-			places.Set(rewired[0], rewired[1])
+			if int(rewired[0]) < own.issued {
+				was.MoveInactive(rewired[0], rewired[1])
+			}
 		}
-	}
-	for line := range uint32(own.issued) {
-		was.placeOf.Set(was.issue(later.Name(line)), places.At(line))
-		life := later.lives.At(line)
-		if life.until > e.Number {
-			life.until = 0
-		}
-		was.lives.Set(line, life)
 	}
 	for _, c := range e.Committees {
 		for _, line := range c.Lines {
-			was.put(line, places.At(line))
+			was.Put(line, was.PlaceIndex(line))
 		}
 	}
-	was.livesFrom = later.livesFrom
 	whole := e.derive()
-	whole.Number, whole.Edit, whole.Inventory = e.Number, e.Edit, was.done()
+	whole.Number, whole.Edit, whole.Inventory = e.Number, e.Edit, was.Done()
 	return whole
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -12,7 +13,7 @@ import (
 func grown(first int, key Key) *Epoch {
 	e := must.Get(Synthetic(first, 50, 5, key))
 	return last(must.Get(settle(e, Constraints{}, func(d *Draft) error {
-		return d.SetInventory(must.Get(ReadInventory(lineList(0, 2000), e.Inventory)))
+		return d.SetInventory(must.Get(topology.ReadInventory(lineList(0, 2000), e.Inventory)))
 	})))
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // An Outline is all of an epoch that merging its reports needs: the rule, the seats and each committee's line ids.
@@ -76,7 +77,7 @@ func (o Outline) Epoch(held *Epoch) (*Epoch, error) {
 	var lines []uint32
 	for i, packed := range o.Committees.Items {
 		c, err := packed.Committee, error(nil)
-		if lines, _, err = lineset.DecodePacked(lines, packed.Lines, MaxLines); err != nil {
+		if lines, _, err = lineset.DecodePacked(lines, packed.Lines, topology.MaxLines); err != nil {
 			return nil, err
 		}
 		if i < len(held.Committees) && slices.Equal(lines, held.Committees[i].Lines) {

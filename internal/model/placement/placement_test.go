@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -71,7 +72,7 @@ func TestDealKeepsHostsApartAndLinesEven(t *testing.T) {
 		collectors := hosted(rapid.SliceOfN(rapid.IntRange(1, 30), 7, 40).Draw(t, "hosts")...)
 		lines, k := rapid.IntRange(1, 500).Draw(t, "lines"), rapid.IntRange(1, 7).Draw(t, "k")
 		rule := must.Get(fdr.DefaultParams(lines, k, DefaultAlpha))
-		e := must.Get(NewEpoch(must.Get(ReadInventory(lineList(0, lines), nil)), collectors, rule, Key{rapid.Byte().Draw(t, "key")}))
+		e := must.Get(NewEpoch(must.Get(topology.ReadInventory(lineList(0, lines), nil)), collectors, rule, Key{rapid.Byte().Draw(t, "key")}))
 		if err := e.check(); err != nil {
 			t.Fatal(err)
 		}
@@ -132,8 +133,8 @@ func TestOwnersSurviveARemoval(t *testing.T) {
 }
 
 func TestInventoryNeverReusesAnID(t *testing.T) {
-	read := func(text string, previous *Inventory) *Inventory {
-		return must.Get(ReadInventory(strings.NewReader(text), previous))
+	read := func(text string, previous *topology.Inventory) *topology.Inventory {
+		return must.Get(topology.ReadInventory(strings.NewReader(text), previous))
 	}
 	first := read("line,region,node,port\na,north,n1,1\nb,north,n1,1\nc,south,n1,\n", nil)
 	second := read("line,region,node,port\nd,,,\nb,south,n1,1\nc,south,n1,\n", first)
@@ -148,11 +149,11 @@ func TestInventoryNeverReusesAnID(t *testing.T) {
 	if first.Len() != 3 || first.Place(1).Region != "north" {
 		t.Error("a later inventory changed the first")
 	}
-	node, _ := second.Group(1, Node)
-	if was, _ := first.Group(2, Node); node != was || second.GroupSize(Node, node) != 2 || second.Place(1).Region != "south" || second.Place(1).Node != "n1" {
-		t.Errorf("b's node is %v, of %d lines", second.Place(1), second.GroupSize(Node, node))
+	node, _ := second.Group(1, topology.Node)
+	if was, _ := first.Group(2, topology.Node); node != was || second.GroupSize(topology.Node, node) != 2 || second.Place(1).Region != "south" || second.Place(1).Node != "n1" {
+		t.Errorf("b's node is %v, of %d lines", second.Place(1), second.GroupSize(topology.Node, node))
 	}
-	if _, ok := second.Group(2, Port); ok {
+	if _, ok := second.Group(2, topology.Port); ok {
 		t.Error("c has a port")
 	}
 }
@@ -164,7 +165,7 @@ func TestListsNameTheRowOfAMistake(t *testing.T) {
 		"line\n" + strings.Repeat("x", 256) + "\n": "row 2: the name",
 		"line\n": "no lines",
 	} {
-		_, err := ReadInventory(strings.NewReader(text), nil)
+		_, err := topology.ReadInventory(strings.NewReader(text), nil)
 		wantError(t, err, want)
 	}
 	for text, want := range map[string]string{
@@ -179,7 +180,7 @@ func TestListsNameTheRowOfAMistake(t *testing.T) {
 func TestEncodingRoundTripsAndRefusesDamage(t *testing.T) {
 	first := must.Get(Synthetic(300, 23, 5, Key{7}))
 	draft := NewDraft(first, nil)
-	if err := draft.SetInventory(must.Get(ReadInventory(strings.NewReader("line,node\nline-7,x\nnew,\n"), first.Inventory))); err != nil {
+	if err := draft.SetInventory(must.Get(topology.ReadInventory(strings.NewReader("line,node\nline-7,x\nnew,\n"), first.Inventory))); err != nil {
 		t.Fatal(err)
 	}
 	e := must.Get(draft.Step(Constraints{}))
@@ -215,7 +216,7 @@ func BenchmarkFullSize(b *testing.B) {
 		"decode": func() { must.Get(UnmarshalEpoch(data)) },
 		"apply": func() {
 			d := NewDraft(e, nil)
-			must.Do(d.SetInventory(must.Get(ReadInventory(strings.NewReader(csv.String()), e.Inventory))))
+			must.Do(d.SetInventory(must.Get(topology.ReadInventory(strings.NewReader(csv.String()), e.Inventory))))
 			must.Get(d.Step(Constraints{}))
 		},
 		"rehearse a rotation": func() {

@@ -2,9 +2,11 @@ package placement
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/topology"
+	"github.com/quorvet/quorvet/internal/support/varints"
 )
 
 // Postings are what one encoded epoch says of who watches which line. They have no names or places, so they take a small part
@@ -73,17 +75,17 @@ func (p *Postings) readWhole(data []byte) error {
 	for c, committee := range e.Committees {
 		p.members[c] = committee.Members
 	}
-	d.skipTexts(int(levels) * d.count())
-	lengths := d.take(d.count())
-	d.skip(sum(lengths, func(length byte) int { return int(length) }))
+	topology.SkipPlaces(d)
+	lengths := d.Take(d.Count())
+	d.Skip(sum(lengths, func(length byte) int { return int(length) }))
 	for range lengths {
-		d.number(2 * MaxLines) // The step to its place.
+		d.Number(2 * topology.MaxLines) // The step to its place.
 	}
 	for line := range lengths {
-		p.post(uint32(line), uint32(d.number(len(e.Committees)))-1)
+		p.post(uint32(line), uint32(d.Number(len(e.Committees)))-1)
 	}
-	if d.failed {
-		return errors.New("the inventory is malformed")
+	if d.Failed() {
+		return varints.ErrMalformed
 	}
 	return nil
 }
@@ -96,25 +98,14 @@ func (p *Postings) readDifference(data []byte) error {
 	for c, committee := range header.Committees.Items {
 		p.members[c] = committee.Members
 	}
-	d.skip(len(Key{}))
-	d.skipTexts(int(levels) * d.count())
-	d.skipTexts(d.count())
+	d.Skip(len(Key{}))
+	topology.SkipPlaces(d)
+	d.SkipTexts(d.Count())
 	var line uint32
-	for range d.count() {
-		line += uint32(d.number(MaxLines))
-		p.post(line, uint32(d.number(header.Committees.Length))-1)
-		d.number(2 * MaxLines) // The step to its place.
+	for range d.Count() {
+		line += uint32(d.Number(topology.MaxLines))
+		p.post(line, uint32(d.Number(header.Committees.Length))-1)
+		d.Number(2 * topology.MaxLines) // The step to its place.
 	}
-	return d.end()
-}
-
-func (d *decoder) skip(bytes int) {
-	_, err := d.body.Discard(bytes)
-	d.failed = d.failed || err != nil
-}
-
-func (d *decoder) skipTexts(count int) {
-	for range count {
-		d.skip(d.count())
-	}
+	return d.End()
 }

@@ -1,111 +1,24 @@
 package placement
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
-	"github.com/quorvet/quorvet/internal/model/facts"
-	"github.com/quorvet/quorvet/internal/support/paged"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
 
 // MaxCollectors is the most collectors that a cluster can ever enrol.
 const MaxCollectors = 1_000_000
 
-// The columns that ReadInventory and ReadCollectors read.
-var (
-	LineColumns = []table.Column{
-		{Name: "line", Aliases: []string{"line id", "line name"}},
-		{Name: "region", Aliases: []string{"region id", "region name"}, Optional: true},
-		{Name: "node", Aliases: []string{"node id", "node name"}, Optional: true},
-		{Name: "port", Aliases: []string{"port id", "port name"}, Optional: true},
-		{Name: "address", Optional: true},
-		{Name: "ping_limit", Optional: true},
-	}
-	CollectorColumns = []table.Column{
-		{Name: "collector", Aliases: []string{"collector id", "collector name"}},
-		{Name: "host", Aliases: []string{"host name", "host id"}, Optional: true},
-		{Name: "replaces", Optional: true},
-		{Name: "region", Aliases: []string{"region id", "region name"}, Optional: true},
-		{Name: "reaches", Optional: true},
-	}
-)
-
-// ReadInventory reads the full list of lines, as CSV with a line column and
-// optional region, node, port, address, ping_limit and labels. The result follows previous, which may be nil.
-func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
-	return ReadStamped(r, previous, new(paged.List[Stamp]))
-}
-
-// ReadStamped is ReadInventory, and also sets each line's stamp, if its row has one.
-func ReadStamped(r io.Reader, previous *Inventory, stamps *paged.List[Stamp]) (*Inventory, error) {
-	builder, listed := NewBuilder(previous), facts.NewDraft()
-	rowOf, named := make([]uint32, builder.next.Len()), mentions{}
-	err := EachRow(r, func(row int, line Row) error {
-		id, err := builder.Add(line.Line, line.placedIn(builder.previous))
-		switch {
-		case errors.Is(err, ErrDuplicate):
-			return fmt.Errorf("%w, first in row %d", err, rowOf[id])
-		case err != nil:
-			return err
-		case int(id) == len(rowOf):
-			rowOf = append(rowOf, 0)
-		}
-		if rowOf[id] = uint32(row); line.Stamp != 0 {
-			stamps.Set(id, line.Stamp)
-		}
-		named.add(builder.next.placeOf.At(id), row)
-		return listed.Put(id, line.Patch)
-	})
-	if err != nil {
-		return nil, err
-	}
-	inventory := builder.Build()
-	if err := named.check(builder.previous, inventory); err != nil {
-		return nil, err
-	}
-	if err := checkRespeltLines(builder.previous, inventory, func(line uint32) string { return fmt.Sprint("row ", rowOf[line]) }); err != nil {
-		return nil, err
-	}
-	inventory.Listed = listed.Table()
-	return inventory, nil
-}
-
-// placedIn returns a row's place. Where its file has no column for a part, the line keeps the part that it has, or was retired with.
-func (r Row) placedIn(previous *Inventory) Place {
-	if r.Region == nil || r.Node == nil || r.Port == nil {
-		if id, known := previous.Lookup(r.Line); known {
-			return r.Placed(previous.Place(id))
-		}
-	}
-	return r.Placed(Place{})
-}
-
-// optional returns a cell that may be left empty, or "" for what exports write in place of that.
-func optional(field string) string {
-	if table.Missing(field) || slices.Contains([]string{"\u2013", "\u2014", "NaN", "nan"}, field) {
-		return ""
-	}
-	return field
-}
-
-// region is optional, except that NA is a common name for North America.
-func region(field string) string {
-	if strings.EqualFold(field, "NA") {
-		return field
-	}
-	return optional(field)
-}
-
-// labelValue is region, except that a label may be a word or a surname that is spelt as no export spells an absent value.
-func labelValue(field string) string {
-	if field == "none" || field == "Null" {
-		return field
-	}
-	return region(field)
+// CollectorColumns are those that ReadCollectors reads.
+var CollectorColumns = []table.Column{
+	{Name: "collector", Aliases: []string{"collector id", "collector name"}},
+	{Name: "host", Aliases: []string{"host name", "host id"}, Optional: true},
+	{Name: "replaces", Optional: true},
+	{Name: "region", Aliases: []string{"region id", "region name"}, Optional: true},
+	{Name: "reaches", Optional: true},
 }
 
 // ReadCollectors reads CSV with a collector column, and optional host, region, reaches
@@ -113,21 +26,21 @@ func labelValue(field string) string {
 func ReadCollectors(r io.Reader) ([]Collector, error) {
 	var collectors []Collector
 	rowOf := map[string]int{}
-	err := eachRow(table.Each, r, CollectorColumns, func(rows *table.Reader, fields []string) error {
-		collector, err := NewCollector(fields[0], optional(fields[1]))
+	err := topology.EachListed(table.Each, r, CollectorColumns, func(rows *table.Reader, fields []string) error {
+		collector, err := NewCollector(fields[0], topology.OptionalCell(fields[1]))
 		if err != nil {
 			return err
 		}
-		if collector.Vantage, err = NewVantage(region(fields[3]), strings.Split(region(fields[4]), ";")); err != nil {
+		if collector.Vantage, err = NewVantage(topology.RegionCell(fields[3]), strings.Split(topology.RegionCell(fields[4]), ";")); err != nil {
 			return fmt.Errorf("collector %q: %w", collector.Name, err)
 		}
 		if first, listed := rowOf[collector.Name]; listed {
-			return fmt.Errorf("collector %q is %w, first in row %d", collector.Name, ErrDuplicate, first)
+			return fmt.Errorf("collector %q is %w, first in row %d", collector.Name, topology.ErrDuplicate, first)
 		}
 		if len(collectors) == MaxCollectors {
 			return fmt.Errorf("more than %d collectors", MaxCollectors)
 		}
-		rowOf[collector.Name], collector.Succeeds = rows.Row(), optional(fields[2])
+		rowOf[collector.Name], collector.Succeeds = rows.Row(), topology.OptionalCell(fields[2])
 		collectors = append(collectors, collector)
 		return nil
 	})
@@ -137,36 +50,16 @@ func ReadCollectors(r io.Reader) ([]Collector, error) {
 // NewCollector checks a collector's name, which also names its folder. Host
 // names are compared without case, as in DNS.
 func NewCollector(name, host string) (Collector, error) {
-	if err := checkName(name); err != nil {
+	if err := topology.CheckName(name); err != nil {
 		return Collector{}, err
 	}
 	if strings.ContainsAny(name, `/\`) || strings.HasPrefix(name, ".") {
 		return Collector{}, fmt.Errorf("collector %q cannot name a folder: it has a slash or begins with a dot", name)
 	}
 	if host != "" {
-		if err := checkName(host); err != nil {
+		if err := topology.CheckName(host); err != nil {
 			return Collector{}, err
 		}
 	}
 	return Collector{Name: name, Host: strings.ToLower(host)}, nil
-}
-
-type rowVisitor = func(rows *table.Reader, fields []string) error
-
-// eachRow visits the rows of a list, which must not be empty.
-func eachRow(each func(io.Reader, []table.Column, rowVisitor) error, r io.Reader, columns []table.Column, visit rowVisitor) error {
-	empty := true
-	err := each(r, columns, func(rows *table.Reader, fields []string) error {
-		if empty = false; fields[0] == "" {
-			return rows.Errorf("the %s column is empty", columns[0].Name)
-		}
-		if err := visit(rows, fields); err != nil {
-			return rows.Errorf("%w", err)
-		}
-		return nil
-	})
-	if err == nil && empty {
-		return fmt.Errorf("the file has a header and no %ss", columns[0].Name)
-	}
-	return err
 }

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // A committee serves one region, and every member reaches it. Regions bind only once a
@@ -26,7 +28,7 @@ func NewVantage(region string, reaches []string) (Vantage, error) {
 		if name = strings.TrimSpace(name); name == "" {
 			continue
 		}
-		if err := checkName(name); err != nil {
+		if err := topology.CheckName(name); err != nil {
 			return Vantage{}, err
 		}
 		if name != strings.TrimSpace(region) {
@@ -72,26 +74,12 @@ func (e *Epoch) AwaitsRegion(line uint32) bool {
 	return e.Change.Unfinished && home != 0 && !slices.Contains([]string{"", e.Inventory.Place(line).Region}, e.Committees[home-1].Region)
 }
 
-// ByRegion counts the active lines of each region. Those that have none are under "".
-func (v *Inventory) ByRegion() map[string]int {
-	lines, unnamed := map[string]int{}, v.count
-	for region, size := range v.sizes[Region].All {
-		if unnamed -= int(size); size > 0 {
-			lines[v.places.At(v.firstPlace[Region].At(region)).Region] = int(size)
-		}
-	}
-	if unnamed > 0 {
-		lines[""] = unnamed
-	}
-	return lines
-}
-
 // CheckRegions refuses a list of collectors that contradicts itself, or spells a region in two ways.
-func CheckRegions(collectors []Collector, inventory *Inventory) error {
+func CheckRegions(collectors []Collector, inventory *topology.Inventory) error {
 	spelt, hosts := map[string]string{}, map[string]Collector{}
 	lines := inventory.ByRegion()
 	for _, name := range slices.Sorted(maps.Keys(lines)) {
-		spelt[plainLower(name)] = name
+		spelt[topology.PlainLower(name)] = name
 	}
 	checked := map[Vantage]bool{}
 	for _, c := range collectors {
@@ -105,8 +93,8 @@ func CheckRegions(collectors []Collector, inventory *Inventory) error {
 		}
 		checked[c.Vantage] = true
 		for _, name := range append(c.Further(), c.Region) {
-			if first, seen := spelt[plainLower(name)]; !seen {
-				spelt[plainLower(name)] = name
+			if first, seen := spelt[topology.PlainLower(name)]; !seen {
+				spelt[topology.PlainLower(name)] = name
 			} else if first != name && lines[name] == 0 {
 				return fmt.Errorf("collector %q has the region %+q, which differs only in case, Unicode form or a final dot from %+q: spell them alike", c.Name, name, first)
 			}
@@ -116,7 +104,7 @@ func CheckRegions(collectors []Collector, inventory *Inventory) error {
 }
 
 // UnknownRegions returns the regions that collectors stand in or reach, but that have no lines. They may be misspelt.
-func UnknownRegions(collectors []Collector, inventory *Inventory) []string {
+func UnknownRegions(collectors []Collector, inventory *topology.Inventory) []string {
 	lines, vantages, unknown := inventory.ByRegion(), map[Vantage]bool{}, map[string]bool{}
 	for _, c := range collectors {
 		vantages[c.Vantage] = true

@@ -12,23 +12,24 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-func dealt(v *Inventory, collectors []Collector, k int, key Key) (*Epoch, error) {
+func dealt(v *topology.Inventory, collectors []Collector, k int, key Key) (*Epoch, error) {
 	return NewEpoch(v, collectors, must.Get(fdr.DefaultParams(v.Count(), k, DefaultAlpha)), key)
 }
 
 // carrier lists so many lines for each of the regions r0, r1..., on ports of 8 and nodes of 32.
-func carrier(previous *Inventory, lines ...int) *Inventory {
+func carrier(previous *topology.Inventory, lines ...int) *topology.Inventory {
 	text := []byte("line,region,node,port\n")
 	for region, count := range lines {
 		for i := range count {
 			text = fmt.Appendf(text, "L%d-%d,r%d,n%d,p%d\n", region, i, region, i/32, i/8)
 		}
 	}
-	return must.Get(ReadInventory(strings.NewReader(string(text)), previous))
+	return must.Get(topology.ReadInventory(strings.NewReader(string(text)), previous))
 }
 
 // ring returns so many collectors for each of those regions, which reach as many neighbours on each side.
@@ -47,7 +48,7 @@ func ring(neighbours int, counts ...int) (collectors []Collector) {
 
 // checkRules holds a table to what a deal promises: every member reaches every line, and a port is on one committee.
 func checkRules(e *Epoch) error {
-	homes, regional := map[Place]int{}, e.Regional()
+	homes, regional := map[topology.Place]int{}, e.Regional()
 	for c, committee := range e.Committees {
 		for _, line := range committee.Lines {
 			place := e.Inventory.Place(line)
@@ -142,7 +143,7 @@ func TestARegionThatCannotBeServedIsRefusedWithItsCure(t *testing.T) {
 	wantError(t, err, "at least 15 seats", `region "r1"`, "enrol 11 more")
 	must.Get(FleetOf(ring(0, 200, 15, 200), v).SafeSize(0.1))
 
-	_, err = dealt(must.Get(ReadInventory(strings.NewReader("line,region\na,r0\nb,\n"), nil)), ring(0, 9), 3, Key{})
+	_, err = dealt(must.Get(topology.ReadInventory(strings.NewReader("line,region\na,r0\nb,\n"), nil)), ring(0, 9), 3, Key{})
 	wantError(t, err, "1 lines have no region")
 	_, err = dealt(v, append(ring(1, 9, 9, 9), Collector{Name: "x", Vantage: Vantage{Region: "R1"}}), 3, Key{})
 	wantError(t, err, `"x"`, "differs only in case")
@@ -155,7 +156,7 @@ func TestRegionsAreReadAsTyped(t *testing.T) {
 	if want := []Vantage{{"north", "east;west"}, {"NA", ""}, {}}; !slices.EqualFunc(got, want, func(c Collector, v Vantage) bool { return c.Vantage == v }) {
 		t.Errorf("got %+v", got)
 	}
-	if unknown := UnknownRegions(got, must.Get(ReadInventory(strings.NewReader("line,region\na,east\n"), nil))); !slices.Equal(unknown, []string{"NA", "north", "west"}) {
+	if unknown := UnknownRegions(got, must.Get(topology.ReadInventory(strings.NewReader("line,region\na,east\n"), nil))); !slices.Equal(unknown, []string{"NA", "north", "west"}) {
 		t.Errorf("%q are unknown", unknown)
 	}
 	_, err := ReadCollectors(strings.NewReader("collector,reaches\na,\nb,north\n"))
@@ -181,7 +182,7 @@ func anyFleet(t *rapid.T, prefix string, regions, most int) (collectors []Collec
 	return collectors
 }
 
-func anyLines(t *rapid.T, regions int, previous *Inventory) *Inventory {
+func anyLines(t *rapid.T, regions int, previous *topology.Inventory) *topology.Inventory {
 	lines := rapid.SliceOfN(rapid.IntRange(0, 300), regions, regions).Draw(t, "lines")
 	lines[0]++
 	return carrier(previous, lines...)

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/paged"
+	"github.com/quorvet/quorvet/internal/support/varints"
 )
 
 // A Replay is After in steps. It takes in differences one after another, and puts the committees' lists in order once, at the end.
@@ -16,7 +18,7 @@ type Replay struct {
 	heading    *Epoch // of the last difference
 	collectors []Collector
 	committees []Committee
-	inventory  *amendment
+	inventory  *topology.Amendment
 	homes      paged.List[uint32]
 	// traffic has, by committee, the lines that have come or gone.
 	traffic                    map[uint32][]uint32
@@ -25,7 +27,7 @@ type Replay struct {
 	// waiting has the differences that are yet to be opened.
 	waiting [][]byte
 	// in reads the one at hand. It has come to a section, of which so many items are left.
-	in      *decoder
+	in      *varints.Reader
 	section section
 	left    int
 	// issued is how many ids there were before it, and line and place are the last that it has named.
@@ -46,7 +48,7 @@ const (
 func (e *Epoch) Replay(differences ...[]byte) *Replay {
 	return &Replay{
 		base: e, heading: e, collectors: e.Collectors, committees: slices.Clone(e.Committees),
-		inventory: e.Inventory.amend(), homes: e.homeIndex().Fork(), traffic: map[uint32][]uint32{}, waiting: differences,
+		inventory: e.Inventory.Amend(), homes: e.homeIndex().Fork(), traffic: map[uint32][]uint32{}, waiting: differences,
 	}
 }
 
@@ -89,29 +91,29 @@ func (r *Replay) takeNext() (work int, _ error) {
 		data := r.waiting[0]
 		r.waiting = r.waiting[1:]
 		return 1, r.open(data)
-	case d.failed || r.left == 0 && r.section == linesSection:
+	case d.Failed() || r.left == 0 && r.section == linesSection:
 		r.section = noSection
-		return 0, d.end()
+		return 0, d.End()
 	case r.left == 0:
-		r.section, r.left = r.section+1, d.count()
+		r.section, r.left = r.section+1, d.Count()
 		return 0, nil
 	}
 	r.left--
 	switch r.section {
 	case placesSection:
-		v.addPlace(Place{Region: d.text(), Node: d.text(), Port: d.text()})
+		v.ReadPlace(d)
 		return placeWork, nil
 	case namesSection:
-		v.issue(string(d.take(d.number(MaxNameLength))))
+		v.Issue(string(d.Take(d.Number(topology.MaxNameLength))))
 		r.linesChanged = true
 	default:
-		r.line += uint32(d.number(MaxLines))
-		home := uint32(d.number(len(r.committees))) - 1
-		r.place = d.step(r.place, v.places.Len())
+		r.line += uint32(d.Number(topology.MaxLines))
+		home := uint32(d.Number(len(r.committees))) - 1
+		r.place = d.Step(r.place, v.PlaceCount())
 		if int(r.line) >= v.Len() || r.line < r.issued && !v.Active(r.line) {
-			d.failed = true
+			d.Fail()
 		}
-		if !d.failed {
+		if !d.Failed() {
 			r.takeLine(r.line, home, r.place)
 		}
 	}
@@ -139,8 +141,8 @@ func (r *Replay) open(data []byte) error {
 			r.revise(uint32(c))
 		}
 	}
-	d.fill(r.heading.key[:])
-	r.in, r.section, r.left = d, placesSection, d.count()
+	d.Fill(r.heading.key[:])
+	r.in, r.section, r.left = d, placesSection, d.Count()
 	r.issued, r.line, r.place = uint32(r.inventory.Len()), 0, 0
 	return nil
 }
@@ -165,16 +167,16 @@ func (r *Replay) takeSeats(header differenceHeader) {
 
 func (r *Replay) takeLine(line, home, place uint32) {
 	v, was, edit := r.inventory, r.homes.At(line)-1, r.heading.IsEdit()
-	r.linesChanged = r.linesChanged || home == nowhere || place != v.placeOf.At(line)
-	life, now := v.lives.At(line), cmp.Or(r.heading.Edit.Epoch, r.heading.Number)
-	if v.put(line, place); home == nowhere {
-		v.retire(line)
-		life.until = now
+	r.linesChanged = r.linesChanged || home == nowhere || place != v.PlaceIndex(line)
+	life, now := v.Life(line), cmp.Or(r.heading.Edit.Epoch, r.heading.Number)
+	if v.Put(line, place); home == nowhere {
+		v.Retire(line)
+		life.Until = now
 	}
 	if was == nowhere {
-		life.from = now
+		life.From = now
 	}
-	v.lives.Set(line, life)
+	v.SetLife(line, life)
 	r.homes.Set(line, home+1)
 	for _, c := range [2]uint32{was, home} {
 		if c == nowhere {
@@ -204,7 +206,7 @@ func (r *Replay) relist(c uint32, lines []uint32) {
 
 func (r *Replay) finish() *Epoch {
 	e := r.heading
-	e.Inventory, e.Collectors, e.Committees = r.inventory.done(), r.collectors, r.committees
+	e.Inventory, e.Collectors, e.Committees = r.inventory.Done(), r.collectors, r.committees
 	e.linesOnce.Do(func() { e.homeOf = r.homes })
 	return e
 }

@@ -120,7 +120,7 @@ func (s *step) leavers() bool {
 
 // regionOf returns the region whose committees test a line.
 func (s *step) regionOf(line uint32) string {
-	return s.Inventory.served(s.Inventory.placeOf.At(line), s.regional)
+	return served(s.Inventory, s.Inventory.PlaceIndex(line), s.regional)
 }
 
 // freezeLeftBehind keeps a committee's members while it has a pinned line of another region, which new ones might not reach.

@@ -5,21 +5,22 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // A line that followed the stray would need a move of its own, and so would the next: the port might never be whole.
 func TestANewLineJoinsMostOfItsPortAndNotALineThatWasRewiredToIt(t *testing.T) {
 	const lines = 4000
-	first := must.Get(NewEpoch(SyntheticInventory(lines), SyntheticCollectors(30), must.Get(fdr.DefaultParams(lines, 5, DefaultAlpha)), Key{}))
-	put := func(e *Epoch, name string, place Place) (*Epoch, uint32) {
-		b := NewEditor(e.Inventory)
+	first := must.Get(NewEpoch(topology.SyntheticInventory(lines), SyntheticCollectors(30), must.Get(fdr.DefaultParams(lines, 5, DefaultAlpha)), Key{}))
+	put := func(e *Epoch, name string, place topology.Place) (*Epoch, uint32) {
+		b := topology.NewEditor(e.Inventory)
 		line := must.Get(b.Add(name, place))
 		e, _ = editLines(e, nil, b.Build())
 		return e, line
 	}
 	for _, stray := range []uint32{0, lines - 1} {
-		for native := uint32(LinesPerPort); native < lines-2*LinesPerPort; native += 5 * LinesPerPort {
+		for native := uint32(topology.LinesPerPort); native < lines-2*topology.LinesPerPort; native += 5 * topology.LinesPerPort {
 			port := first.Inventory.Place(native)
 			e, _ := put(first, first.Inventory.Name(stray), port)
 			for i := range 3 {

@@ -7,39 +7,11 @@ import (
 	"strconv"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
-)
-
-// The shape of the synthetic topology.
-const (
-	LinesPerPort   = 48
-	PortsPerNode   = 20
-	NodesPerRegion = 100
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // DefaultAlpha is the false discovery rate that a cluster promises by default.
 const DefaultAlpha = 0.05
-
-// SyntheticInventory returns lines named line-0, line-1 and so on, whose ids are
-// their numbers. So are the group ids: line i is in port group i/LinesPerPort.
-func SyntheticInventory(lines int) *Inventory {
-	return syntheticInventory(lines, func(port int) int { return port / PortsPerNode / NodesPerRegion })
-}
-
-func syntheticInventory(lines int, regionOf func(port int) int) *Inventory {
-	v := new(Inventory).amend()
-	for port := range divideUp(lines, LinesPerPort) {
-		v.addPlace(Place{
-			Region: "region-" + strconv.Itoa(regionOf(port)),
-			Node:   "node-" + strconv.Itoa(port/PortsPerNode),
-			Port:   "port-" + strconv.Itoa(port%PortsPerNode),
-		})
-	}
-	name := slices.Grow([]byte("line-"), 20)
-	for id := range lines {
-		v.put(v.issue(string(strconv.AppendInt(name, int64(id), 10))), uint32(id/LinesPerPort))
-	}
-	return v.done()
-}
 
 // SyntheticCollectors returns collector-0, collector-1 and so on, each on a
 // machine of its own.
@@ -57,27 +29,27 @@ func Synthetic(lines, collectors, perLine int, key Key) (*Epoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewScatteredEpoch(SyntheticInventory(lines), SyntheticCollectors(collectors), rule, key)
+	return NewScatteredEpoch(topology.SyntheticInventory(lines), SyntheticCollectors(collectors), rule, key)
 }
 
 // SyntheticRegions returns the lines of [SyntheticInventory] and the collectors of [SyntheticCollectors] in very uneven
 // regions: the nth has 1/n as many of each as the first. They form a ring, and a collector reaches both neighbours.
 // A region is a stretch of whole nodes, or of whole ports if nodes are too few. With 0 regions, collectors have none.
-func SyntheticRegions(lines, collectors, regions int) (*Inventory, []Collector, error) {
-	ports, fleet := divideUp(lines, LinesPerPort), SyntheticCollectors(collectors)
+func SyntheticRegions(lines, collectors, regions int) (*topology.Inventory, []Collector, error) {
+	ports, fleet := divideUp(lines, topology.LinesPerPort), SyntheticCollectors(collectors)
 	if regions == 0 {
-		return SyntheticInventory(lines), fleet, nil
+		return topology.SyntheticInventory(lines), fleet, nil
 	}
 	if most := min(ports, collectors); regions < 0 || regions > most {
 		return nil, nil, fmt.Errorf("%d lines and %d collectors allow from 0 to %d regions", lines, collectors, most)
 	}
 	name := func(region int) string { return "region-" + strconv.Itoa((region+regions)%regions) }
-	unit := PortsPerNode
-	if ports < regions*PortsPerNode {
+	unit := topology.PortsPerNode
+	if ports < regions*topology.PortsPerNode {
 		unit = 1
 	}
 	of := unevenRegions(divideUp(ports, unit), regions)
-	v := syntheticInventory(lines, func(port int) int { return of[port/unit] })
+	v := topology.SyntheticInRegions(lines, func(port int) int { return of[port/unit] })
 	for id, region := range unevenRegions(collectors, regions) {
 		fleet[id].Vantage, _ = NewVantage(name(region), []string{name(region - 1), name(region + 1)}) // The names are sound.
 	}

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -70,7 +71,7 @@ func TestWideningKeepsHostsApart(t *testing.T) {
 	for i := range collectors {
 		collectors[i].Host = fmt.Sprint("host-", i%12)
 	}
-	e := must.Get(NewEpoch(SyntheticInventory(500), collectors, must.Get(Synthetic(500, 5, 5, Key{})).Rule, Key{}))
+	e := must.Get(NewEpoch(topology.SyntheticInventory(500), collectors, must.Get(Synthetic(500, 5, 5, Key{})).Rule, Key{}))
 	history := must.Get(settle(e, Constraints{}, widenTo(11)))
 	must.Do(checkWidening(history))
 	if end := last(history); end.Rule.PerLine != 11 || len(end.open()) < 8 {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -88,17 +89,17 @@ func find(said []fdr.PlaceCandidate, key fdr.PlaceKey) (fdr.E, bool) {
 }
 
 // parts counts some lines by port and by node.
-func parts(inventory *placement.Inventory, lines []uint32) map[wire.PlaceClaim]int {
+func parts(inventory *topology.Inventory, lines []uint32) map[wire.PlaceClaim]int {
 	counts := map[wire.PlaceClaim]int{}
 	for len(lines) > 0 {
 		place, run := inventory.PlaceIndex(lines[0]), 1
 		for run < len(lines) && inventory.PlaceIndex(lines[run]) == place {
 			run++
 		}
-		if port, named := inventory.Group(lines[0], placement.Port); named {
+		if port, named := inventory.Group(lines[0], topology.Port); named {
 			counts[wire.DegradedPort(uint32(port))] += run
 		}
-		if node, named := inventory.Group(lines[0], placement.Node); named {
+		if node, named := inventory.Group(lines[0], topology.Node); named {
 			counts[wire.DegradedNode(uint32(node))] += run
 		}
 		lines = lines[run:]

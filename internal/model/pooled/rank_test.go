@@ -10,13 +10,14 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/pooled"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // fleet deals a synthetic inventory's lines to committees in turn, so many to each.
 func fleet(lines, each int) (*placement.Epoch, *fdr.Rule) {
-	epoch := &placement.Epoch{Inventory: placement.SyntheticInventory(lines)}
+	epoch := &placement.Epoch{Inventory: topology.SyntheticInventory(lines)}
 	for own := range slices.Chunk(epoch.Inventory.ActiveIDs(), each) {
 		epoch.Committees = append(epoch.Committees, placement.Committee{Lines: own})
 	}

@@ -14,7 +14,7 @@ import (
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // A Relay is one entry of the table.
@@ -129,8 +129,8 @@ const holderPrefix = "relay/"
 
 // Identity returns that in a relay's credentials. They are a collector's in all else, so it joins, renews and is revoked
 // as one does. Under that name it can never be enrolled, and so gets no assignment and sends no report.
-func Identity(relay string) identity.Identity {
-	return identity.Identity{Role: identity.Collector, Name: holderPrefix + relay}
+func Identity(relay string) principal.Identity {
+	return principal.Identity{Role: principal.Collector, Name: holderPrefix + relay}
 }
 
 // HeldBy returns the relay that a name in credentials stands for.

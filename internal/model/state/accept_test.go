@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -15,7 +16,7 @@ func TestAcceptancesAreOrderedAndBounded(t *testing.T) {
 	}
 	want := func(want ...wire.Acceptance) {
 		t.Helper()
-		h := Head{Setup: Setup{Accepted: accepted}, Current: &ActiveEpoch{Epoch: &placement.Epoch{Inventory: placement.SyntheticInventory(9)}}}
+		h := Head{Setup: Setup{Accepted: accepted}, Current: &ActiveEpoch{Epoch: &placement.Epoch{Inventory: topology.SyntheticInventory(9)}}}
 		if got := h.Acceptances([]uint32{1, 3}); !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %v, want %v", got, want)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 var epochCommands = []func() Command{
@@ -107,7 +108,7 @@ func NewChangeEpoch(h *Head, plan Plan) (_ *ChangeEpoch, err error) {
 }
 
 // formersOf returns those of a rehearsal.
-func formersOf(before, after *placement.Inventory) (formers []byte) {
+func formersOf(before, after *topology.Inventory) (formers []byte) {
 	for pair := range returning(before, after) {
 		formers = append(formers, make([]byte, 4*(int(pair[0])-before.Len())-len(formers))...)
 		formers = binary.LittleEndian.AppendUint32(formers, pair[1]+1)

@@ -100,6 +100,11 @@ func (s *Store) Set(window int64) (*wire.Set, error) {
 // when a window's set was decided, ascending, or the error of Head.SetAbsent.
 func (s *Store) Undecided(window int64) ([]uint32, error) { return s.undecided(window, readUndecided) }
 
+// CountUndecided returns how many lines Undecided would.
+func (s *Store) CountUndecided(window int64) (int, error) {
+	return view(s, func(r raftlog.Reader) (int, error) { return countUndecided(r, window) })
+}
+
 // OnlyUndecided returns the undecided lines that had enough verdicts, and so are blind for no other reason.
 func (s *Store) OnlyUndecided(window int64) ([]uint32, error) {
 	return s.undecided(window, readOnlyUndecided)

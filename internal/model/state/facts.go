@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 var factCommands = []func() Command{
@@ -54,7 +54,7 @@ func (*MarkSharing) apply(c *change) ([]byte, error) {
 }
 
 // prepareFacts checks encoded edits against the inventory as it will be, and returns what makes them. That refuses nothing.
-func (c *change) prepareFacts(data []byte, lines *placement.Inventory) (commit func() error, _ error) {
+func (c *change) prepareFacts(data []byte, lines *topology.Inventory) (commit func() error, _ error) {
 	edits := facts.EditsIn(data)
 	if err := cmp.Or(edits.Check(), c.head.Facts.Admits(edits.All)); err != nil {
 		return nil, Refusal(err.Error())

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // ActiveFaults says which lines are faulty. It is a function of the log, so
@@ -198,7 +198,7 @@ func (f *ActiveFaults) markedSet(lines int, ids lineset.Set, edit func(w *word, 
 }
 
 // after returns how the lines of an inventory stand after a window.
-func (f *ActiveFaults) after(record *PackedRecord, inventory *placement.Inventory) *ActiveFaults {
+func (f *ActiveFaults) after(record *PackedRecord, inventory *topology.Inventory) *ActiveFaults {
 	lines, dark := inventory.Len(), record.AllBlind && record.Alerts.Len() == 0
 	if f == nil {
 		return nil

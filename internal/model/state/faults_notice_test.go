@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 func TestSharedNoticesAreThoseThatEachVersionWouldMake(t *testing.T) {
@@ -16,7 +17,7 @@ func TestSharedNoticesAreThoseThatEachVersionWouldMake(t *testing.T) {
 		c.Lines = append(c.Lines, line)
 	}
 	active := &ActiveEpoch{Epoch: epoch}
-	epoch.Inventory = new(placement.Inventory)
+	epoch.Inventory = new(topology.Inventory)
 	notice := func(f *ActiveFaults, committee int) []byte {
 		return (&Head{Current: active, Faults: f}).Notice(active, committee)
 	}

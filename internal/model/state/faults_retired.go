@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // Nobody sees a line that is out of the inventory, so its fault stays active.
@@ -43,7 +43,7 @@ func (c *change) distrustEvacuated(done []uint32) error {
 }
 
 // outOfService returns those of a word's active faults whose lines are retired, or only staged.
-func outOfService(inventory *placement.Inventory, index int, w *word) (lines uint64) {
+func outOfService(inventory *topology.Inventory, index int, w *word) (lines uint64) {
 	for line := range linesOf(index, w.active) {
 		if !inventory.Active(line) {
 			lines |= 1 << (line % 64)
@@ -53,12 +53,12 @@ func outOfService(inventory *placement.Inventory, index int, w *word) (lines uin
 }
 
 // returning pairs the new id of each line that a later inventory adds again with its last one.
-func returning(before, after *placement.Inventory) iter.Seq[[2]uint32] {
+func returning(before, after *topology.Inventory) iter.Seq[[2]uint32] {
 	return returningFrom(before, after, before.Len(), after.Len())
 }
 
 // returningFrom has those of them whose new ids are in [from, to).
-func returningFrom(before, after *placement.Inventory, from, to int) iter.Seq[[2]uint32] {
+func returningFrom(before, after *topology.Inventory, from, to int) iter.Seq[[2]uint32] {
 	return func(yield func([2]uint32) bool) {
 		for line := uint32(from); int(line) < to && before.Count() < before.Len(); line++ {
 			if was, known := before.Lookup(after.Name(line)); known && !yield([2]uint32{line, was}) {
@@ -109,7 +109,7 @@ func (c *change) carryFaults(returning iter.Seq[[2]uint32], ids int) (err error)
 
 // carryLateFaults takes the lines of late alerts, and gives their faults to those that have returned under new ids.
 func (c *change) carryLateFaults(window int64, lines lineset.Set) {
-	var newest *placement.Inventory
+	var newest *topology.Inventory
 	for active := range c.head.Epochs {
 		if newest == nil || active.Inventory.Len() > newest.Len() {
 			newest = active.Inventory

@@ -10,13 +10,14 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // asReleased returns the commands with which 0.4.0 and earlier changed the lines.
 func asReleased(head *state.Head, lines string) []state.Command {
-	inventory := must.Get(placement.ReadInventory(strings.NewReader(lines), head.Current.Inventory))
+	inventory := must.Get(topology.ReadInventory(strings.NewReader(lines), head.Current.Inventory))
 	next := must.Get(head.Current.Edited(inventory, head.NextNumber(), 0, placement.Change{}))
 	next.Edit = placement.Edit{}
 	return []state.Command{

@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -22,13 +23,13 @@ import (
 func churn(t testing.TB, r *statetest.Replica, random *rand.Rand, lines int) {
 	head := r.Head()
 	latest := head.Newest()
-	editor := placement.NewEditor(latest.Inventory)
+	editor := topology.NewEditor(latest.Inventory)
 	for i := range lines {
 		_, _, _ = editor.Retire(latest.Inventory.Name(random.Uint32N(uint32(latest.Inventory.Len())))) // It may be drawn twice.
-		must.Get(editor.Add(fmt.Sprint("new-", head.NextNumber(), "-", i), placement.Place{Node: fmt.Sprint("node-", random.IntN(400))}))
+		must.Get(editor.Add(fmt.Sprint("new-", head.NextNumber(), "-", i), topology.Place{Node: fmt.Sprint("node-", random.IntN(400))}))
 	}
 	if rewired := random.Uint32N(uint32(latest.Inventory.Len())); latest.Inventory.Active(rewired) && rewired%4 == 0 {
-		_, _ = editor.Add(latest.Inventory.Name(rewired), placement.Place{Node: "node-0"}) // It may just have been retired.
+		_, _ = editor.Add(latest.Inventory.Name(rewired), topology.Place{Node: "node-0"}) // It may just have been retired.
 	}
 	plan := state.Plan{Edited: must.Get(latest.Edited(editor.Build(), head.NextNumber(), head.FirstEditable(), placement.Change{}))}
 	if staged := head.Staged(); staged != nil {

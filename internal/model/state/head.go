@@ -6,8 +6,8 @@ import (
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/paged"
 )
 
@@ -206,9 +206,9 @@ func (h *Head) Address(id uint64) string {
 }
 
 // IsRevoked reports whether an identity's credentials must be refused.
-func (h *Head) IsRevoked(who identity.Identity) bool {
+func (h *Head) IsRevoked(who principal.Identity) bool {
 	for _, role := range RevokedTogether(who.Role) {
-		if _, revoked := h.Revoked[RevocationKey(identity.Identity{Role: role, Name: who.Name})]; revoked {
+		if _, revoked := h.Revoked[RevocationKey(principal.Identity{Role: role, Name: who.Name})]; revoked {
 			return true
 		}
 	}
@@ -216,15 +216,15 @@ func (h *Head) IsRevoked(who identity.Identity) bool {
 }
 
 // RevokedTogether returns the roles that share their names with a role. A token's name is one holder, whatever its role.
-func RevokedTogether(role identity.Role) []identity.Role {
-	if role == identity.Collector || role == identity.Aggregator {
-		return []identity.Role{role}
+func RevokedTogether(role principal.Role) []principal.Role {
+	if role == principal.Collector || role == principal.Aggregator {
+		return []principal.Role{role}
 	}
-	return identity.TokenRoles
+	return principal.TokenRoles
 }
 
 // RevocationKey returns the key of an identity in Revoked.
-func RevocationKey(who identity.Identity) string { return string(who.Role) + "/" + who.Name }
+func RevocationKey(who principal.Identity) string { return string(who.Role) + "/" + who.Name }
 
 // Excluded returns the seats of a committee whose reports count as missing:
 // those of quarantined, revoked and retired collectors.
@@ -245,5 +245,5 @@ func (h *Head) Excludes(active *ActiveEpoch, id uint32) bool {
 	collector := active.Collectors[id]
 	_, quarantined := h.Quarantined[id]
 	return quarantined || collector.Retired ||
-		len(h.Revoked) > 0 && h.IsRevoked(identity.Identity{Role: identity.Collector, Name: collector.Name})
+		len(h.Revoked) > 0 && h.IsRevoked(principal.Identity{Role: principal.Collector, Name: collector.Name})
 }

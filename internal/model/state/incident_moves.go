@@ -10,7 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -194,7 +194,7 @@ func (s *Store) IncidentWhereabouts(i *incident.Incident, lines lineset.Set) (in
 // LineMove says that a line was at another place from a window on.
 type LineMove struct {
 	Window   int64
-	From, To placement.Place
+	From, To topology.Place
 }
 
 // LineMoves returns those that are kept of a line, given its Namesakes, oldest first.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -234,7 +234,7 @@ func (g *guarded) order(r raftlog.Reader, claims Claims, through uint64) (newerE
 	return newer, err
 }
 
-func (n newerEdits) trimAll(lines *placement.Inventory, edits facts.Edits) facts.Edits {
+func (n newerEdits) trimAll(lines *topology.Inventory, edits facts.Edits) facts.Edits {
 	if len(n) == 0 {
 		return edits
 	}

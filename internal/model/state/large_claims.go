@@ -9,7 +9,7 @@ import (
 	"sort"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -90,7 +90,7 @@ func (k Claims) meeting(r raftlog.Reader, stored LineKeys, visit func(keyedLine)
 
 // OrderLargeEdit does for a request's large edit, which has begun at a position, what the guard does for a small one.
 // It returns a function that takes out of some of its edits what newer ones have set.
-func (s *Store) OrderLargeEdit(ctx context.Context, lines Claims, begun Position) (func(*placement.Inventory, facts.Edits) facts.Edits, error) {
+func (s *Store) OrderLargeEdit(ctx context.Context, lines Claims, begun Position) (func(*topology.Inventory, facts.Edits) facts.Edits, error) {
 	var newer newerEdits
 	var err error
 	if seen, placed := PositionFrom(ctx); placed {

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // A large edit may also add, retire and rewire lines. The facts of new lines are written to the shadow under the ids that they
@@ -44,7 +44,7 @@ type IssueLines struct {
 const stepReturning = 1 << 12
 
 // ManyReturn reports whether a later inventory brings back too many lines for one command.
-func ManyReturn(before, after *placement.Inventory) bool {
+func ManyReturn(before, after *topology.Inventory) bool {
 	count := 0
 	for range returning(before, after) {
 		if count++; count > stepReturning {
@@ -55,7 +55,7 @@ func ManyReturn(before, after *placement.Inventory) bool {
 }
 
 // IssueSteps yields the commands that give the large edit with some id the ids that a later inventory adds.
-func IssueSteps(id uint64, before, after *placement.Inventory) iter.Seq[Command] {
+func IssueSteps(id uint64, before, after *topology.Inventory) iter.Seq[Command] {
 	return func(yield func(Command) bool) {
 		for from := before.Len(); from < after.Len(); {
 			step := &IssueLines{ID: id, Lines: min(from+StepRows, after.Len())}
@@ -84,7 +84,7 @@ func (s *IssueLines) apply(c *change) ([]byte, error) {
 		return nil, ErrOvertaken
 	case s.Lines <= e.Lines:
 		return nil, c.saveLargeEdit(e)
-	case !e.HoldsLines || e.Steps > 0 || s.Lines > placement.MaxLines:
+	case !e.HoldsLines || e.Steps > 0 || s.Lines > topology.MaxLines:
 		return refuse("it is too late for that edit to add lines")
 	}
 	if err := c.carryAnchors(e.Lines, s.Lines, s.Returning); err != nil {
@@ -118,7 +118,7 @@ func (c *change) carryAnchors(from, to int, returning [][2]uint32) (err error) {
 }
 
 // fits reports whether an edit of the lines, or the lack of one, is what the large edit has been built for.
-func (e *LargeEdit) fits(before *placement.Inventory, edited *ActiveEpoch) bool {
+func (e *LargeEdit) fits(before *topology.Inventory, edited *ActiveEpoch) bool {
 	if edited == nil {
 		return !e.HoldsLines
 	}

@@ -14,13 +14,14 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // buildLines takes a large edit up to its last command, which it returns. The edit says that it retires some lines.
 func buildLines(t *testing.T, r *statetest.Replica, lines string, retiring ...uint32) *state.ChangeEpoch {
 	head := r.Head()
-	after := must.Get(placement.ReadInventory(strings.NewReader(lines), head.Newest().Inventory))
+	after := must.Get(topology.ReadInventory(strings.NewReader(lines), head.Newest().Inventory))
 	r.Must(t, &state.BeginEdit{ID: 7, Retiring: lineset.AppendPacked(nil, retiring)})
 	r.Must(t, slices.Collect(state.IssueSteps(7, head.Newest().Inventory, after))...)
 	for !r.Head().LargeEdit.Ready() {

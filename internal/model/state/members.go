@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // BeginMemberChange gives an operator's change of the members its turn. The log's own entry
@@ -42,7 +42,7 @@ func (h *Head) RemovedIndexes() (indexes []int) {
 			indexes = append(indexes, int(id)-1)
 		}
 	}
-	prefix := RevocationKey(identity.Identity{Role: identity.Aggregator})
+	prefix := RevocationKey(principal.Identity{Role: principal.Aggregator})
 	for key := range h.Revoked {
 		if name, found := strings.CutPrefix(key, prefix); found {
 			index, _ := strconv.Atoi(name) // The cluster names them itself.

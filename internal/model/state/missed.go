@@ -105,6 +105,11 @@ func (h *Head) FindMissed(window int64) (MissedWindow, bool) {
 }
 
 func (h *Head) searchMissed(window int64) (int, bool) {
+	if len(h.Missed) > 0 { // An outage leaves a run of them.
+		if at := window - h.Missed[0].Window; at >= 0 && at < int64(len(h.Missed)) && h.Missed[at].Window == window {
+			return int(at), true
+		}
+	}
 	return slices.BinarySearchFunc(h.Missed, window, func(m MissedWindow, window int64) int { return int(m.Window - window) })
 }
 

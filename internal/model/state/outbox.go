@@ -47,6 +47,7 @@ type Notice struct {
 	// Repages is the incident's count when the notice began.
 	Repages int `json:"repages,omitempty"`
 	// Witnesses name the runs of Alertmanager that have had it firing. A run lasts from one start to the next.
+	// Once it has ended, they name those that have outlived its end.
 	Witnesses []string `json:"witnesses,omitempty"`
 	// Unsent says that no Alertmanager can have had it.
 	Unsent bool `json:"unsent,omitempty"`

@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"strings"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -15,7 +15,7 @@ const pinPrefix = "pinned/"
 
 // Pins gives, by name, the key of each collector that has joined. Only a pin with a greater serial replaces another.
 // So a join token works once, and ends those that were made before it.
-type Pins map[string]identity.Pin
+type Pins map[string]principal.Pin
 
 // Beyond returns the entries that are later than those of others.
 func (p Pins) Beyond(others Pins) Pins {
@@ -67,7 +67,7 @@ func loadPins(r raftlog.Reader) (all Pins, _ error) {
 		if all == nil {
 			all = Pins{}
 		}
-		all[strings.TrimPrefix(string(key), pinPrefix)] = identity.Pin{Serial: int64(binary.BigEndian.Uint64(value)), Key: string(value[8:])}
+		all[strings.TrimPrefix(string(key), pinPrefix)] = principal.Pin{Serial: int64(binary.BigEndian.Uint64(value)), Key: string(value[8:])}
 		return true
 	})
 	return all, err

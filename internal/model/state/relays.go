@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/relays"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 var relayCommands = []func() Command{
@@ -20,13 +20,17 @@ var keyRelays = []byte("relays")
 type Relays struct {
 	Table *relays.Table `json:"table,omitempty"`
 	// Keys is by relay. It is a copy of their pins, since a pin or a revocation by itself revises no assignment.
-	Keys map[string]identity.Pin `json:"keys,omitempty"`
+	Keys map[string]principal.Pin `json:"keys,omitempty"`
+	// Terms has, by relay and node, the Term of the table that gave the one to the other.
+	Terms map[string]map[string]int64 `json:"terms,omitempty"`
 	Mark
 }
 
 // SetRelays replaces the table. An empty list removes it.
 type SetRelays struct {
 	Relays []relays.Relay `json:"relays"`
+	// Term is a number that no other table has had, or 0 in a command from before there were any.
+	Term int64 `json:"term,omitempty"`
 	Mark
 }
 
@@ -34,8 +38,32 @@ type SetRelays struct {
 func (*SetRelays) Kind() Kind { return 3000 }
 
 func (s *SetRelays) apply(c *change) ([]byte, error) {
-	c.head.Relays = Relays{Table: &relays.Table{Relays: s.Relays}, Mark: s.Mark}
+	c.head.Relays = Relays{Table: &relays.Table{Relays: s.Relays}, Terms: s.termsAfter(c.head.Relays), Mark: s.Mark}
 	return c.announceRelays()
+}
+
+// termsAfter leaves out the terms that are 0.
+func (s *SetRelays) termsAfter(before Relays) (terms map[string]map[string]int64) {
+	for _, relay := range s.Relays {
+		own := map[string]int64{}
+		for _, node := range relay.Nodes {
+			term := s.Term
+			if slices.Contains(before.Table.Of(node), before.Table.Named(relay.Name)) {
+				term = before.Terms[relay.Name][node]
+			}
+			if term != 0 {
+				own[node] = term
+			}
+		}
+		if len(own) == 0 {
+			continue
+		}
+		if terms == nil {
+			terms = map[string]map[string]int64{}
+		}
+		terms[relay.Name] = own
+	}
+	return terms
 }
 
 // AnnounceRelayKeys has the assignments follow a relay's join or revocation.
@@ -63,8 +91,8 @@ func (c *change) announceRelays() ([]byte, error) {
 // RelayKeysDue reports whether AnnounceRelayKeys would change anything.
 func (h *Head) RelayKeysDue() bool { return !maps.Equal(h.Relays.Keys, h.relayKeys()) }
 
-func (h *Head) relayKeys() map[string]identity.Pin {
-	keys := map[string]identity.Pin{}
+func (h *Head) relayKeys() map[string]principal.Pin {
+	keys := map[string]principal.Pin{}
 	for _, relay := range h.Relays.Table.All() {
 		holder := relays.Identity(relay.Name)
 		pin, joined := h.Pins[holder.Name]

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -23,7 +23,7 @@ const renewalPrefix = "renewed/"
 type Renewals map[string]int64
 
 // Ended reports whether a certificate is older than its node's entry.
-func (r Renewals) Ended(who identity.Identity, issued int64) bool {
+func (r Renewals) Ended(who principal.Identity, issued int64) bool {
 	return len(r) > 0 && issued < r[RevocationKey(who)]
 }
 
@@ -50,7 +50,7 @@ func (h *Head) RenewedAggregators() map[int]int64 {
 	renewed := map[int]int64{}
 	for _, a := range h.Aggregators {
 		index := int(a.ID) - 1
-		if oldest, found := h.Renewals[RevocationKey(identity.Identity{Role: identity.Aggregator, Name: strconv.Itoa(index)})]; found {
+		if oldest, found := h.Renewals[RevocationKey(principal.Identity{Role: principal.Aggregator, Name: strconv.Itoa(index)})]; found {
 			renewed[index] = oldest
 		}
 	}

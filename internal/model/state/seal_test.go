@@ -62,8 +62,8 @@ func TestASealedListIsThePlainOneEvenIfItsSealIsOutOfDate(t *testing.T) {
 	plain.Must(t, conclude(first, 0), conclude(first+1, lines/2), conclude(first+2, 0))
 
 	chained, stale := []state.Command{conclude(first, 0), conclude(first+1, lines/2)}, conclude(first+2, 0)
-	sealing.SealLists(chained)
-	sealing.SealLists([]state.Command{stale})
+	sealing.Ending(chained).Seal(func() bool { return true })
+	sealing.Ending([]state.Command{stale}).Seal(func() bool { return true })
 	sealing.Must(t, append(chained, stale)...)
 	for window := int64(first); window <= first+2; window++ {
 		want, got := must.Get(plain.Late(window)), must.Get(sealing.Late(window))
@@ -78,5 +78,30 @@ func TestASealedListIsThePlainOneEvenIfItsSealIsOutOfDate(t *testing.T) {
 	chained[0].(*state.Conclude).Seal.Digest = wire.Digest{1}
 	if forging.Must(t, chained[0]); must.Get(forging.Late(first)).Digest != (wire.Digest{1}) {
 		t.Error("a sealed list is hashed again")
+	}
+}
+
+func TestASealIsGivenUpAsSoonAsAnotherListHasEnded(t *testing.T) {
+	const lines, first = 300_000, 1000
+	r := statetest.New(t, wire.Schedule{Window: 10 * time.Second}, must.Get(placement.Synthetic(lines, 30, 7, placement.Key{})), first)
+	r.Must(t, &state.Defer{Through: first + 2, NowMS: 1 << 50})
+	conclude := func(window int64) state.Command {
+		return state.NewConclude(&state.Extend{Late: *state.NewLate(window, nil, true, true)}, nil)
+	}
+	ending, steps := r.Ending([]state.Command{conclude(first)}), 0
+	overtaken := func() bool {
+		if steps++; steps == 1 {
+			r.Must(t, conclude(first+1))
+		}
+		return true
+	}
+	if !ending.Large || !ending.Missed || ending.Seal(overtaken) || steps != 1 {
+		t.Fatalf("%+v went on for %d steps", ending, steps)
+	}
+	if !ending.Seal(overtaken) || steps < 4 {
+		t.Fatalf("it is not sealed after %d steps", steps)
+	}
+	if r.Must(t, conclude(first+2)); ending.Sealed() {
+		t.Error("a seal that is out of date passes")
 	}
 }

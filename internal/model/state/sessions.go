@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -28,10 +28,10 @@ const MostSessions = 32
 
 // Session is one sign-in of a person, through the identity provider.
 type Session struct {
-	Name    string        `json:"name"`
-	Role    identity.Role `json:"role"`
-	Began   time.Time     `json:"began"`
-	Expires time.Time     `json:"expires"`
+	Name    string         `json:"name"`
+	Role    principal.Role `json:"role"`
+	Began   time.Time      `json:"began"`
+	Expires time.Time      `json:"expires"`
 	// Grant lets an aggregator ask the provider again. It is sealed with the session's token, and empty if the provider gave none.
 	Grant string `json:"grant,omitempty"`
 	// Checked is when an aggregator last began to ask, and Checking says that it has not given the outcome.
@@ -39,7 +39,7 @@ type Session struct {
 	Checking bool      `json:"checking,omitempty"`
 }
 
-// Sessions is keyed by identity.SessionKey. Those that have expired stay until the next is opened.
+// Sessions is keyed by principal.SessionKey. Those that have expired stay until the next is opened.
 type Sessions map[string]Session
 
 // Of returns the keys of one person's sessions, or with "" of everybody's, newest first.
@@ -54,19 +54,19 @@ func (s Sessions) Of(name string) (keys []string) {
 }
 
 // SessionHolder returns whose a session's token is. Whether it has expired is for the caller to check.
-func (h *Head) SessionHolder(token string) (identity.Identity, error) {
-	session, open := h.Sessions[identity.SessionKey(token)]
+func (h *Head) SessionHolder(token string) (principal.Identity, error) {
+	session, open := h.Sessions[principal.SessionKey(token)]
 	if !open {
-		return identity.Identity{}, errors.New("the session has ended: sign in again, or use a token")
+		return principal.Identity{}, errors.New("the session has ended: sign in again, or use a token")
 	}
-	return identity.Identity{Role: session.Role, Name: session.Name}, h.CheckName(session.Name)
+	return principal.Identity{Role: session.Role, Name: session.Name}, h.CheckName(session.Name)
 }
 
 // CheckName refuses a name that is revoked in any role, since a person's role follows their groups.
 // Capitals do not matter, since a provider may spell an address otherwise than the operator did.
 func (h *Head) CheckName(name string) error {
 	for key := range h.Revoked {
-		if role, revoked, _ := strings.Cut(key, "/"); strings.EqualFold(revoked, name) && slices.Contains(identity.TokenRoles, identity.Role(role)) {
+		if role, revoked, _ := strings.Cut(key, "/"); strings.EqualFold(revoked, name) && slices.Contains(principal.TokenRoles, principal.Role(role)) {
 			return Refusal(fmt.Sprintf("the name %q is revoked", name))
 		}
 	}

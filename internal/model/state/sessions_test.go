@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -16,7 +16,7 @@ func TestSessionsAreBoundedAndSurviveARestartButNoRestore(t *testing.T) {
 	r := newChain(t, 48)
 	open := func(name string, minute int) {
 		began := time.Unix(int64(minute)*60, 0).UTC()
-		r.Must(t, &state.OpenSession{Key: fmt.Sprint(name, minute), Session: state.Session{Name: name, Role: identity.Reader, Began: began, Expires: began.Add(time.Hour)}})
+		r.Must(t, &state.OpenSession{Key: fmt.Sprint(name, minute), Session: state.Session{Name: name, Role: principal.Reader, Began: began, Expires: began.Add(time.Hour)}})
 	}
 	want := func(name string, keys ...string) {
 		t.Helper()

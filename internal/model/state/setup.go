@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 var setupCommands = []func() Command{
@@ -229,8 +229,8 @@ func (r *Release) apply(c *change) ([]byte, error) {
 
 // Revoke refuses, for good, every certificate and token of one name.
 type Revoke struct {
-	Role identity.Role `json:"role"`
-	Name string        `json:"name"`
+	Role principal.Role `json:"role"`
+	Name string         `json:"name"`
 	Mark
 }
 
@@ -238,7 +238,7 @@ type Revoke struct {
 func (*Revoke) Kind() Kind { return 22 }
 
 func (r *Revoke) apply(c *change) ([]byte, error) {
-	marks := map[string]Mark{RevocationKey(identity.Identity{Role: r.Role, Name: r.Name}): r.Mark}
+	marks := map[string]Mark{RevocationKey(principal.Identity{Role: r.Role, Name: r.Name}): r.Mark}
 	maps.Copy(marks, c.head.Revoked)
 	c.head.Revoked = marks
 	return c.saveSetup()

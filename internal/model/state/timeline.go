@@ -8,6 +8,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 // An epoch that the head holds is in one of these states:
@@ -121,7 +122,7 @@ func (h *Head) stagedNumber() uint64 {
 // StagesLines reports whether the staged epoch has lines of its own, as one of 0.4.0 or earlier may. No edit can be made to it.
 func (h *Head) StagesLines() bool {
 	staged, lines := h.Staged(), h.Newest().Inventory
-	return staged != nil && staged.Inventory != lines && !placement.CompareLines(lines, staged.Inventory).Empty()
+	return staged != nil && staged.Inventory != lines && !topology.Compare(lines, staged.Inventory).Empty()
 }
 
 // NextNumber returns the number of the next epoch to be made.

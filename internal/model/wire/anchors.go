@@ -8,12 +8,9 @@ import (
 	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
-const (
-	// KindAnchors is a frame that holds an Anchors. It goes both ways, and gets no Status.
-	KindAnchors Kind = 13
-	// KindHandover is a question from a collector of 0.4.0 or earlier. It gets no answer, so the lines that it is about stay blind.
-	KindHandover Kind = 8
-)
+// KindAnchors is a frame that holds an Anchors. It goes both ways, and gets no Status.
+// Its forerunner up to 0.4.0 was kind 8, which must not be used again.
+const KindAnchors Kind = 13
 
 const (
 	// MaxAnchorsSize bounds the body of a KindAnchors frame from a collector.

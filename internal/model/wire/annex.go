@@ -93,7 +93,8 @@ func (r *Record) AnnexSum(cluster string, name func(line uint32) string, placeNa
 		path := placeName(alert.Place)
 		fmt.Fprintln(&heading, alert.Place.Level(), len(path), path, alert.E.Value(), alert.Place.Trouble())
 	}
-	return sum(heading.String(), slices.Values([]Alert(nil)), slices.Values(r.Off), name)
+	digest, _ := sum(heading.String(), slices.Values([]Alert(nil)), slices.Values(r.Off), name, nil)
+	return digest
 }
 
 // Append encodes an annex: the off lines as a packed set, and then to the end each place's strength, and how far its claim is past the last.

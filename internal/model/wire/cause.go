@@ -20,4 +20,11 @@ const NoVerdict = "no verdict"
 // The answer is NoPower, or no reason. No line's name has a control character.
 const PowerSubject = "\x02"
 
+// PollSubject goes before a line's name in a question whether a collector has a verdict or a cause for it now.
+// The answer is Polled, whose value is the seconds between the line's polls, or no reason.
+const (
+	PollSubject = "\x04"
+	Polled      = "polled"
+)
+
 func (c Cause) known() bool { return c == "" || c == PowerLost || c == SignalLost || c == CauseAwaited }

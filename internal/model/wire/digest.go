@@ -31,7 +31,8 @@ func (r *Record) Sum(cluster string, name func(line uint32) string) Digest {
 func (r *Record) SumOf(alerts iter.Seq[Alert], cluster string, name func(line uint32) string) Digest {
 	heading := fmt.Sprintf("quorvet-window/1 %s %s\n%d %d %s %d %d %d %d\n", cluster, r.Previous,
 		r.Window, r.Epoch, r.Status, r.LatencyMS, r.AlertLines, r.BlindLines, r.DegradedLines)
-	return sum(heading, alerts, slices.Values(r.Blind), name)
+	digest, _ := sum(heading, alerts, slices.Values(r.Blind), name, nil)
+	return digest
 }
 
 // Sum computes a final list's digest in the same way, from this text.
@@ -41,12 +42,13 @@ func (r *Record) SumOf(alerts iter.Seq[Alert], cluster string, name func(line ui
 //	LENGTH NAME E    (for each late alert)
 //	LENGTH NAME      (for each undecided line)
 func (l *LateList) Sum(cluster string, undecided []uint32, name func(line uint32) string) Digest {
-	return sum(l.heading(cluster, len(l.Alerts), len(undecided)), slices.Values(l.Alerts), slices.Values(undecided), name)
+	digest, _ := sum(l.heading(cluster, len(l.Alerts), len(undecided)), slices.Values(l.Alerts), slices.Values(undecided), name, nil)
+	return digest
 }
 
-// SumOf is Sum, with some alerts in place of the list's own.
-func (l *LateList) SumOf(cluster string, alerts *AlertList, undecided lineset.Set, name func(line uint32) string) Digest {
-	return sum(l.heading(cluster, alerts.Len(), undecided.Len()), alerts.All(), undecided.All(), name)
+// SumOf is Sum, with some alerts in place of the list's own. goOn, if set, is asked every few milliseconds, and may wait. It ends the work by saying no.
+func (l *LateList) SumOf(cluster string, alerts *AlertList, undecided lineset.Set, name func(line uint32) string, goOn func() bool) (_ Digest, whole bool) {
+	return sum(l.heading(cluster, alerts.Len(), undecided.Len()), alerts.All(), undecided.All(), name, goOn)
 }
 
 func (l *LateList) heading(cluster string, alerts, undecided int) string {
@@ -54,26 +56,33 @@ func (l *LateList) heading(cluster string, alerts, undecided int) string {
 }
 
 // sum hashes its text in pieces that stay in the processor's cache.
-func sum(heading string, alerts iter.Seq[Alert], lines iter.Seq[uint32], name func(line uint32) string) Digest {
+func sum(heading string, alerts iter.Seq[Alert], lines iter.Seq[uint32], name func(line uint32) string, goOn func() bool) (_ Digest, whole bool) {
 	const piece, longestRow = 16 << 10, 512 // No name is longer than 255 bytes.
-	hash, text, n := sha256.New(), new([piece + longestRow]byte), 0
+	const piecesPerStep = 64
+	hash, text, n, pieces := sha256.New(), new([piece + longestRow]byte), 0, 0
 	_, _ = hash.Write([]byte(heading)) // A hash takes every write.
-	row := func(called string, end *snippet) {
+	row := func(called string, end *snippet) (more bool) {
 		n += rowStarts[len(called)].put(text[n:])
 		n += copy(text[n:], called)
-		if n += end.put(text[n:]); n >= piece {
-			_, _ = hash.Write(text[:n])
-			n = 0
+		if n += end.put(text[n:]); n < piece {
+			return true
 		}
+		_, _ = hash.Write(text[:n])
+		n, pieces = 0, pieces+1
+		return pieces%piecesPerStep != 0 || goOn == nil || goOn()
 	}
 	for alert := range alerts {
-		row(name(alert.Line), &alertEnds[alert.E])
+		if !row(name(alert.Line), &alertEnds[alert.E]) {
+			return Digest{}, false
+		}
 	}
 	for line := range lines {
-		row(name(line), &lineEnd)
+		if !row(name(line), &lineEnd) {
+			return Digest{}, false
+		}
 	}
 	_, _ = hash.Write(text[:n])
-	return Digest(hash.Sum(nil))
+	return Digest(hash.Sum(nil)), true
 }
 
 // snippet is a short text, padded so that one instruction copies it.

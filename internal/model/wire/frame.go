@@ -15,8 +15,9 @@ import (
 // The aggregator opens with a Status, or closes the connection if it cannot
 // serve yet. From then on:
 //
-//   - KindFetch is answered at once with KindAssignment. One that has a Held as its body may get KindDifference
-//     instead. A collector that cannot apply that fetches again, with no body.
+//   - KindFetch is answered with KindAssignment. One that has a Held as its body may get KindDifference
+//     instead. A collector that cannot apply that fetches again, with no body. If the answer
+//     is slow to build, later frames are served meanwhile, and a Status comes every two seconds.
 //   - A KindReport that is not taken is answered at once with KindRefusal. One
 //     for a window that is already decided, or already reported, is dropped quietly.
 //   - KindReport and KindPing are answered with a Status after about StatusDelay, one
@@ -40,8 +41,8 @@ import (
 // One that sends every report on all links may ignore requests.
 //
 // A collector keeps each report until Status.Decided reaches it. On a new link it sends those that are not
-// past their deadlines, newest first, and leaves the rest to be pulled. One that has not said AnswersPulls sends
-// them all. The aggregator then drops quietly what it has no room for, and refuses it with 429 once it wants it.
+// past their deadlines, newest first, and leaves the rest to be pulled. Links that reopen together need only a report and a copy between them.
+// One that has not said AnswersPulls sends them all. The aggregator then drops quietly what it has no room for, and refuses it with 429 once it wants it.
 //
 // A link with no Status LinkTimeout after a report or a ping is dead. A collector
 // pings a link on which it has sent neither for PingInterval, or for SparePingInterval
@@ -138,7 +139,7 @@ func ReadFrame(r io.Reader, limit int) (Kind, []byte, error) {
 		return 0, nil, err
 	}
 	switch Kind(header[0]) {
-	case KindAnchors, KindHandover:
+	case KindAnchors:
 		limit = max(limit, MaxAnchorsSize)
 	case KindWhy:
 		limit = max(limit, maxWhySize)

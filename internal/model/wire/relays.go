@@ -1,8 +1,8 @@
 package wire
 
 import (
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/relays"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // Relayed tells a committee which relays feed some of its nodes. Of three, a member uses the one whose share has its seat.
@@ -17,7 +17,7 @@ type RelayContact struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	// Key is zero until the relay has joined. Once it is revoked, only the serial is left, which fits no key.
-	Key identity.Pin `json:"key,omitzero"`
+	Key principal.Pin `json:"key,omitzero"`
 }
 
 // A StreamID names the samples that a relay sends to one share of one committee.
@@ -31,8 +31,10 @@ const RelayDutyPath = "/relay-duty/1"
 
 // A RelayDuty is all that a relay is told: its own nodes' lines, and the members that it feeds.
 type RelayDuty struct {
-	Nodes   []string      `json:"nodes"`
-	Streams []RelayStream `json:"streams"`
+	Nodes []string `json:"nodes"`
+	// Terms is by node. A node has a new one each time that it is given to the relay, which may not have heard that it was away.
+	Terms   map[string]int64 `json:"terms,omitempty"`
+	Streams []RelayStream    `json:"streams"`
 	// Address is where collectors look for it.
 	Address string `json:"address"`
 	// Aggregators has the replicas' addresses. The rest is as in an Assignment.
@@ -46,8 +48,10 @@ type RelayDuty struct {
 type RelayStream struct {
 	StreamID
 	// Version changes whenever the rest may have. If the relay has it already, the rest is left out. Lines is sorted.
-	Version uint64        `json:"version"`
-	Lines   []string      `json:"lines,omitempty"`
+	Version uint64   `json:"version"`
+	Lines   []string `json:"lines,omitempty"`
+	// NodeOf has each line's position in the duty's Nodes.
+	NodeOf  []int         `json:"node_of,omitempty"`
 	Members []RelayMember `json:"members,omitempty"`
 }
 
@@ -55,6 +59,6 @@ type RelayStream struct {
 type RelayMember struct {
 	Name string `json:"name"`
 	// Key is its pin, if it has joined. Otherwise its certificate must have been issued no earlier than Renewed.
-	Key     identity.Pin `json:"key,omitzero"`
-	Renewed int64        `json:"renewed,omitempty"`
+	Key     principal.Pin `json:"key,omitzero"`
+	Renewed int64         `json:"renewed,omitempty"`
 }

@@ -98,5 +98,9 @@ func (w Wiring) Keys() (port, node fdr.PlaceKey) {
 // PlaceSubject stands for a place where a question names a line. No line's name has a control character.
 func PlaceSubject(key fdr.PlaceKey) string { return fmt.Sprintf("\x01%016x", uint64(key)) }
 
+// RepairSubject goes before a PlaceSubject in a question whether the place is well again, after a ticket that opened in some window.
+// The answer is Repaired, or no reason. A question about the window Now needs no knowledge of the place's past.
+const RepairSubject, Repaired = "\x03", "repaired"
+
 // LossMetric is the metric of a place's reason whose value is the share of pings that its lines lose, from 0 to 1.
 const LossMetric = "probe_loss"

@@ -18,6 +18,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/pooled"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/offline/replay"
 )
@@ -25,7 +26,7 @@ import (
 // Options describe the cluster that would have seen the recording.
 type Options struct {
 	// Inventory must hold every recorded line. Nil means just those, without topology.
-	Inventory *placement.Inventory
+	Inventory *topology.Inventory
 	Window    time.Duration
 	PerLine   int
 	Policy    incident.Policy
@@ -114,10 +115,10 @@ func newCluster(names []string, options Options) (c *cluster, err error) {
 	return c, err
 }
 
-func flatInventory(names []string) (*placement.Inventory, error) {
-	builder := placement.NewBuilder(nil)
+func flatInventory(names []string) (*topology.Inventory, error) {
+	builder := topology.NewBuilder(nil)
 	for _, name := range slices.Sorted(slices.Values(names)) { // The order of rows must not matter.
-		if _, err := builder.Add(name, placement.Place{}); err != nil {
+		if _, err := builder.Add(name, topology.Place{}); err != nil {
 			return nil, err
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/display"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/offline/backtest"
 	"github.com/quorvet/quorvet/internal/offline/replay"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
@@ -39,7 +39,7 @@ func history(windows int) string {
 	return text.String()
 }
 
-func run(t *testing.T, csv string, inventory *placement.Inventory) (*backtest.Result, error) {
+func run(t *testing.T, csv string, inventory *topology.Inventory) (*backtest.Result, error) {
 	recording, err := replay.Read(t.Context(), strings.NewReader(csv), replay.Options{Window: window})
 	if err != nil {
 		t.Fatal(err)
@@ -48,7 +48,7 @@ func run(t *testing.T, csv string, inventory *placement.Inventory) (*backtest.Re
 }
 
 func TestHistoryBecomesIncidentsAndPages(t *testing.T) {
-	result, err := run(t, history(200), placement.SyntheticInventory(960))
+	result, err := run(t, history(200), topology.SyntheticInventory(960))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -71,11 +71,11 @@ func TestHistoryBecomesIncidentsAndPages(t *testing.T) {
 func TestUnusableHistoryIsRefused(t *testing.T) {
 	for want, c := range map[string]struct {
 		windows   int
-		inventory *placement.Inventory
+		inventory *topology.Inventory
 	}{
 		"there are no samples":     {0, nil},
 		"nothing could be tested":  {3, nil},
-		`"line-100" has samples, `: {3, placement.SyntheticInventory(100)},
+		`"line-100" has samples, `: {3, topology.SyntheticInventory(100)},
 	} {
 		if _, err := run(t, history(c.windows), c.inventory); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

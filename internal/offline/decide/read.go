@@ -7,7 +7,7 @@ import (
 	"math"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
 
@@ -26,7 +26,7 @@ type entry struct {
 // rows holds a file, in any order, at 12 bytes a row. The rows of each line
 // form a list that starts at the latest. Row ids count from 1.
 type rows struct {
-	lines, collectors placement.Numbering
+	lines, collectors topology.Numbering
 
 	latest []uint32 // by line
 	chunks []*[chunkRows]entry

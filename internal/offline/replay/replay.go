@@ -11,7 +11,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/places"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
 
@@ -37,7 +37,7 @@ type Recording struct {
 	window   time.Duration
 	detector *detect.Detector
 	gauges   *places.Gauges
-	lines    placement.Numbering
+	lines    topology.Numbering
 	metrics  metrics
 	labels   labelSets
 	streams  map[streamKey]*detect.Stream // of the metrics that have labels

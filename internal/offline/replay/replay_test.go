@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 const header = "time,line,metric,value\n"
@@ -100,6 +101,7 @@ func TestBadRowsAreNamed(t *testing.T) {
 }
 
 func TestAFileLargerThanMemoryGivesTheSameResult(t *testing.T) {
+	lengthy.Test(t)
 	rows, scratch := recorded(), t.TempDir()
 	want, _ := run(t, header+strings.Join(rows, ""))
 	t.Setenv("TMPDIR", scratch)

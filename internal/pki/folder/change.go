@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
@@ -28,20 +29,20 @@ func (o *Operator) TokenPath(name string) (string, error) {
 	if !tokenName.MatchString(name) || utf8.RuneCountInString(name) > 64 {
 		return "", fmt.Errorf("a token's name is up to 64 letters, digits and . _ @ -, not %q", name)
 	}
-	if role := identity.Role(name); role == identity.Reader || role == identity.Operator {
+	if role := principal.Role(name); role == principal.Reader || role == principal.Operator {
 		return filepath.Join(o.Dir, TokenFile(role)), nil
 	}
 	return filepath.Join(o.Dir, tokensDir, name+".token"), nil
 }
 
 // IssueToken makes a token that never expires.
-func (o *Operator) IssueToken(id identity.Identity) (string, error) {
+func (o *Operator) IssueToken(id principal.Identity) (string, error) {
 	return o.IssueTokenUntil(id, time.Time{})
 }
 
 // IssueTokenUntil makes a token that ends at a time, unless that is zero, and keeps it so that its name is not
 // given twice. Only a token that expires can be followed by another, of the same role.
-func (o *Operator) IssueTokenUntil(id identity.Identity, expires time.Time) (string, error) {
+func (o *Operator) IssueTokenUntil(id principal.Identity, expires time.Time) (string, error) {
 	path, err := o.TokenPath(id.Name)
 	if err != nil {
 		return "", err
@@ -54,7 +55,7 @@ func (o *Operator) IssueTokenUntil(id identity.Identity, expires time.Time) (str
 	return o.writeToken(path, id, expires)
 }
 
-func (o *Operator) writeToken(path string, id identity.Identity, expires time.Time) (string, error) {
+func (o *Operator) writeToken(path string, id principal.Identity, expires time.Time) (string, error) {
 	if !o.Tokens.Newest().Signs() {
 		return "", fmt.Errorf("%s is an aggregator's, which cannot sign: put back your own copy, or run `quorvet admin rekey`", filepath.Join(o.Tokens.dir, tokenKeyFile))
 	}
@@ -63,10 +64,10 @@ func (o *Operator) writeToken(path string, id identity.Identity, expires time.Ti
 }
 
 // TokenHolder returns whom the token with a name was issued to.
-func (o *Operator) TokenHolder(name string) (identity.Identity, error) {
+func (o *Operator) TokenHolder(name string) (principal.Identity, error) {
 	path, err := o.TokenPath(name)
 	if err != nil {
-		return identity.Identity{}, err
+		return principal.Identity{}, err
 	}
 	holder, _, err := o.readToken(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -75,7 +76,7 @@ func (o *Operator) TokenHolder(name string) (identity.Identity, error) {
 	return holder, err
 }
 
-func (o *Operator) readToken(path string) (holder identity.Identity, expires time.Time, err error) {
+func (o *Operator) readToken(path string) (holder principal.Identity, expires time.Time, err error) {
 	token, err := ReadToken(path)
 	if err == nil {
 		holder, err = o.Tokens.Verify(token)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
@@ -20,7 +21,7 @@ type Client struct {
 }
 
 // LoadClient reads cluster.json, ca.pem and the token of a reader or operator.
-func LoadClient(dir string, role identity.Role) (*Client, error) {
+func LoadClient(dir string, role principal.Role) (*Client, error) {
 	cluster, err := LoadCluster(dir)
 	if err != nil {
 		return nil, err
@@ -37,7 +38,7 @@ func LoadClient(dir string, role identity.Role) (*Client, error) {
 }
 
 // TokenFile returns the name of the token that Init issues for a role.
-func TokenFile(role identity.Role) string { return string(role) + ".token" }
+func TokenFile(role principal.Role) string { return string(role) + ".token" }
 
 // ReadToken reads a file that holds one token.
 func ReadToken(path string) (string, error) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -15,9 +16,9 @@ func TestOnlyATokenThatExpiresIsRenewedAndARekeyKeepsItsEnd(t *testing.T) {
 	dir := t.TempDir()
 	must.Do(Init(dir, options()))
 	home := must.Get(LoadOperator(dir))
-	ana, end := identity.Identity{Role: identity.Responder, Name: "ana"}, time.Now().Add(time.Hour).Truncate(time.Second)
+	ana, end := principal.Identity{Role: principal.Responder, Name: "ana"}, time.Now().Add(time.Hour).Truncate(time.Second)
 	must.Get(home.IssueTokenUntil(ana, end.Add(-2*time.Hour)))
-	if _, err := home.IssueTokenUntil(identity.Identity{Role: identity.Operator, Name: "ana"}, end); err == nil {
+	if _, err := home.IssueTokenUntil(principal.Identity{Role: principal.Operator, Name: "ana"}, end); err == nil {
 		t.Error("a renewal changed the role")
 	}
 	must.Get(home.IssueTokenUntil(ana, end))
@@ -35,11 +36,11 @@ func TestOnlyATokenThatExpiresIsRenewedAndARekeyKeepsItsEnd(t *testing.T) {
 
 func TestARekeyIssuesANamedTokenAgainInEachFileThatHoldsIt(t *testing.T) {
 	lengthy.Test(t)
-	for _, role := range identity.TokenRoles {
+	for _, role := range principal.TokenRoles {
 		dir := t.TempDir()
 		must.Do(Init(dir, options()))
 		home := must.Get(LoadOperator(dir))
-		ana, end := identity.Identity{Role: role, Name: "ana"}, time.Now().Add(time.Hour).Truncate(time.Second)
+		ana, end := principal.Identity{Role: role, Name: "ana"}, time.Now().Add(time.Hour).Truncate(time.Second)
 		saved := filepath.Join(dir, TokenFile(role))
 		must.Do(os.WriteFile(saved, []byte(must.Get(home.IssueTokenUntil(ana, end))), 0o600))
 		must.Get(home.IssueTokenUntil(ana, end.Add(time.Hour)))

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -26,11 +26,11 @@ func TestAReleasedFolderStillOpens(t *testing.T) {
 	if c := must.Get(LoadCollector(CollectorDir(dir, "collector-2"))); c.Name != "collector-2" || c.ID != a.ID {
 		t.Errorf("%+v", c)
 	}
-	if who := must.Get(a.Tokens.Verify(must.Get(LoadClient(dir, identity.Reader)).Token)); who.Role != identity.Reader {
+	if who := must.Get(a.Tokens.Verify(must.Get(LoadClient(dir, principal.Reader)).Token)); who.Role != principal.Reader {
 		t.Errorf("the reader's token is %v's", who)
 	}
 	o := must.Get(LoadOperator(dir))
-	if who := must.Get(o.TokenHolder("ana")); who != (identity.Identity{Role: identity.Operator, Name: "ana"}) {
+	if who := must.Get(o.TokenHolder("ana")); who != (principal.Identity{Role: principal.Operator, Name: "ana"}) {
 		t.Errorf("ana's token is %v's", who)
 	}
 	must.Do(o.WriteCollectors([]string{"later"}))

@@ -14,13 +14,15 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func options() Options {
 	return Options{
-		Inventory:   placement.SyntheticInventory(100),
+		Inventory:   topology.SyntheticInventory(100),
 		Collectors:  placement.SyntheticCollectors(21),
 		Aggregators: []string{"a.example:1", "192.0.2.7:1", "c:1", "d:1", "e:1", "f:1"},
 		Lag:         time.Second,
@@ -30,7 +32,7 @@ func options() Options {
 func TestEachFolderIsAllThatItsNodeNeeds(t *testing.T) {
 	dir := t.TempDir()
 	must.Do(Init(dir, options()))
-	client := must.Get(LoadClient(dir, identity.Operator))
+	client := must.Get(LoadClient(dir, principal.Operator))
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(client.CA)
 	moved := func(from string) string {
@@ -44,7 +46,7 @@ func TestEachFolderIsAllThatItsNodeNeeds(t *testing.T) {
 		if a.Index != index || a.Schedule.Lag != time.Second || !a.Aggregators[4].Voter || a.Aggregators[5].Voter {
 			t.Errorf("aggregator %d: %+v", index, a.Cluster)
 		}
-		if who := must.Get(a.Tokens.Verify(client.Token)); who.Role != identity.Operator {
+		if who := must.Get(a.Tokens.Verify(client.Token)); who.Role != principal.Operator {
 			t.Errorf("the operator's token is %v's", who)
 		}
 		if k := must.Get(a.FirstEpoch()).Rule.PerLine; k != 7 {
@@ -139,12 +141,12 @@ func TestARenewalCanBeShortEnoughForSafari(t *testing.T) {
 func TestFilesThatAnEditorSavedStillRead(t *testing.T) {
 	dir := t.TempDir()
 	must.Do(Init(dir, options()))
-	want := must.Get(LoadClient(dir, identity.Reader))
-	token := filepath.Join(dir, TokenFile(identity.Reader))
+	want := must.Get(LoadClient(dir, principal.Reader))
+	token := filepath.Join(dir, TokenFile(principal.Reader))
 	for _, path := range []string{token, filepath.Join(dir, clusterFile), filepath.Join(dir, identity.CAFile)} {
 		must.Do(os.WriteFile(path, append([]byte("\ufeff"), must.Get(os.ReadFile(path))...), 0o600))
 	}
-	if got, err := LoadClient(dir, identity.Reader); err != nil || !reflect.DeepEqual(got, want) {
+	if got, err := LoadClient(dir, principal.Reader); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	for text, want := range map[string]string{" \r\n": "holds no token", "line\nL1\n": "more than a token"} {

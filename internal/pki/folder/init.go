@@ -13,6 +13,8 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
@@ -21,7 +23,7 @@ const defaultWindow = 10 * time.Second
 
 // Options describes a new cluster. Those after Aggregators may be left zero.
 type Options struct {
-	Inventory   *placement.Inventory
+	Inventory   *topology.Inventory
 	Collectors  []placement.Collector
 	Aggregators []string // HOST:PORT, or HOST:PORT@SITE
 
@@ -189,8 +191,8 @@ func (o *Operator) found(epoch *placement.Epoch, keyless bool) error {
 		return err
 	}
 	var tokens []file
-	for _, role := range []identity.Role{identity.Reader, identity.Operator} {
-		token := o.Tokens.Issue(identity.Identity{Role: role, Name: string(role)})
+	for _, role := range []principal.Role{principal.Reader, principal.Operator} {
+		token := o.Tokens.Issue(principal.Identity{Role: role, Name: string(role)})
 		tokens = append(tokens, file{TokenFile(role), []byte(token + "\n"), secret})
 	}
 	return replaceFiles(o.Dir, append(tokens, o.publicFiles()...)...)

@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func smallCluster(t *testing.T, keyless bool) *Operator {
 	dir := t.TempDir()
-	must.Do(Init(dir, Options{Inventory: placement.SyntheticInventory(10), Collectors: placement.SyntheticCollectors(3), PerLine: 3, Aggregators: []string{"a:1"}, NoCollectorKeys: keyless}))
+	must.Do(Init(dir, Options{Inventory: topology.SyntheticInventory(10), Collectors: placement.SyntheticCollectors(3), PerLine: 3, Aggregators: []string{"a:1"}, NoCollectorKeys: keyless}))
 	return must.Get(LoadOperator(dir))
 }
 
@@ -55,7 +56,7 @@ func TestAJoinOverwritesNobodyElsesFolder(t *testing.T) {
 		{CollectorDir(home.Dir, "collector-1"), token, "another collector or cluster"},
 		{CollectorDir(other.Dir, "collector-0"), token, "another collector or cluster"},
 		{t.TempDir(), token[:len(token)-4], "cut short"},
-		{t.TempDir(), must.Get(LoadClient(home.Dir, identity.Operator)).Token, "no join token"},
+		{t.TempDir(), must.Get(LoadClient(home.Dir, principal.Operator)).Token, "no join token"},
 	} {
 		if _, err := BeginJoin(c.dir, c.token); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want %q", err, c.want)

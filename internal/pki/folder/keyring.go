@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
@@ -113,11 +114,11 @@ func (k *Keyring) Check() (rekeying bool, err error) {
 func (k *Keyring) Newest() identity.TokenKey { return k.current()[0] }
 
 // Issue returns a token under the newest key.
-func (k *Keyring) Issue(id identity.Identity) string { return k.Newest().Issue(id) }
+func (k *Keyring) Issue(id principal.Identity) string { return k.Newest().Issue(id) }
 
 // Verify returns whom a token was issued to, under any of the keys. While the file is unusable it returns
 // identity.ErrKeyUnreadable, and names the holder only of a token under the newest key that was read.
-func (k *Keyring) Verify(token string) (who identity.Identity, err error) {
+func (k *Keyring) Verify(token string) (who principal.Identity, err error) {
 	keys, err := k.load()
 	if err != nil {
 		who, _ = keys[0].Verify(token)
@@ -168,7 +169,7 @@ func (o *Operator) writeKeys(keys []identity.TokenKey) error {
 // reissue signs each token again where it lies. A role's file may hold a copy of a named token.
 func (o *Operator) reissue() (count int, err error) {
 	var paths []string
-	for _, role := range identity.TokenRoles {
+	for _, role := range principal.TokenRoles {
 		paths = append(paths, filepath.Join(o.Dir, TokenFile(role)))
 	}
 	entries, err := os.ReadDir(filepath.Join(o.Dir, tokensDir))

@@ -6,14 +6,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestBothStepsOfARekeyEndEveryEarlierKey(t *testing.T) {
 	dir := t.TempDir()
 	must.Do(Init(dir, options()))
-	token := func() string { return must.Get(LoadClient(dir, identity.Operator)).Token }
+	token := func() string { return must.Get(LoadClient(dir, principal.Operator)).Token }
 	keyring, lost := must.Get(LoadAggregator(AggregatorDir(dir, 0))).Tokens, []string{}
 	for range 2 { // The first is never finished.
 		lost = append(lost, token())
@@ -54,12 +54,12 @@ func TestNoAggregatorCanSignOnceTheKeyIsFromThisRelease(t *testing.T) {
 		options.SharedKey = shared
 		must.Do(Init(dir, options))
 		home, keyring := must.Get(LoadOperator(dir)), must.Get(LoadAggregator(AggregatorDir(dir, 0))).Tokens
-		if old := must.Get(LoadClient(dir, identity.Reader)).Token; shared {
+		if old := must.Get(LoadClient(dir, principal.Reader)).Token; shared {
 			must.Get(home.Rekey())
 			must.Get(keyring.Verify(old))
 			must.Do(home.DropOldKey())
 		}
-		must.Get(keyring.Verify(must.Get(LoadClient(dir, identity.Reader)).Token))
+		must.Get(keyring.Verify(must.Get(LoadClient(dir, principal.Reader)).Token))
 		if keys := keyring.current(); len(keys) != 1 || keys[0].Signs() {
 			t.Errorf("from a shared key: %v; an aggregator has %d keys, or one that signs", shared, len(keys))
 		}
@@ -70,7 +70,7 @@ func TestARekeyReplacesASigningKeyThatWasLost(t *testing.T) {
 	dir := t.TempDir()
 	must.Do(Init(dir, options()))
 	must.Do(os.WriteFile(filepath.Join(dir, privateDir, tokenKeyFile), must.Get(os.ReadFile(filepath.Join(AggregatorDir(dir, 0), tokenKeyFile))), 0o600))
-	home, ana, old := must.Get(LoadOperator(dir)), identity.Identity{Role: identity.Reader, Name: "ana"}, must.Get(LoadClient(dir, identity.Reader)).Token
+	home, ana, old := must.Get(LoadOperator(dir)), principal.Identity{Role: principal.Reader, Name: "ana"}, must.Get(LoadClient(dir, principal.Reader)).Token
 	if _, err := home.IssueToken(ana); err == nil || !strings.Contains(err.Error(), "rekey") {
 		t.Errorf("got %v", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
@@ -43,7 +44,7 @@ type Aggregator struct {
 
 // LoadAggregator reads DIR/aggregators/I, wherever it has been copied to.
 func LoadAggregator(dir string) (*Aggregator, error) {
-	cluster, credentials, err := loadNode(dir, identity.Aggregator)
+	cluster, credentials, err := loadNode(dir, principal.Aggregator)
 	if err != nil {
 		return nil, err
 	}
@@ -112,14 +113,14 @@ type Collector struct {
 
 // LoadCollector reads DIR/collectors/NAME, wherever it has been copied to.
 func LoadCollector(dir string) (*Collector, error) {
-	cluster, credentials, err := loadNode(dir, identity.Collector)
+	cluster, credentials, err := loadNode(dir, principal.Collector)
 	if err != nil {
 		return nil, err
 	}
 	return &Collector{cluster, credentials.Identity().Name, credentials}, nil
 }
 
-func loadNode(dir string, role identity.Role) (Cluster, *identity.Credentials, error) {
+func loadNode(dir string, role principal.Role) (Cluster, *identity.Credentials, error) {
 	cluster, err := LoadCluster(dir)
 	if err != nil {
 		return Cluster{}, nil, err

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/durable"
 )
@@ -57,7 +58,7 @@ func LoadOperator(dir string) (*Operator, error) {
 
 // checkKeyIsCurrent refuses a copy of private/ from before a change of keys, which would hand out the key that was ended.
 func (o *Operator) checkKeyIsCurrent() error {
-	for _, role := range []identity.Role{identity.Operator, identity.Reader} {
+	for _, role := range []principal.Role{principal.Operator, principal.Reader} {
 		if _, err := o.TokenHolder(string(role)); errors.Is(err, identity.ErrBadToken) {
 			return fmt.Errorf("%s did not sign %s, so one of them is from before a rekey: if it is the key, copy %s there from a running aggregator's folder; if it is the token, remove it",
 				filepath.Join(o.Tokens.dir, tokenKeyFile), TokenFile(role), tokenKeyFile)
@@ -113,7 +114,7 @@ func (o *Operator) publicFiles() []file {
 
 // writeNode gives a node a new key and certificate. The certificate is written
 // after its key, since a running node reloads when the certificate changes.
-func (o *Operator) writeNode(dir string, id identity.Identity, hosts []string, files ...file) error {
+func (o *Operator) writeNode(dir string, id principal.Identity, hosts []string, files ...file) error {
 	previous, _ := os.ReadFile(filepath.Join(dir, identity.CertFile)) // A new node has none.
 	pair, err := o.authority.Renew(previous, id, cmp.Or(o.Validity, identity.DefaultValidity), hosts...)
 	if err != nil {
@@ -121,7 +122,7 @@ func (o *Operator) writeNode(dir string, id identity.Identity, hosts []string, f
 	}
 	credentials := []file{{identity.KeyFile, pair.Key, secret}, {identity.CertFile, pair.Cert, public}}
 	write := replaceFiles
-	if id.Role == identity.Collector {
+	if id.Role == principal.Collector {
 		write = writeFiles // There are thousands, and a renewal makes any of them again.
 	}
 	return write(dir, slices.Concat(files, credentials)...)
@@ -167,7 +168,7 @@ func (o *Operator) writeCollectors(names []string, files func(name string) []fil
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, name := range names {
 		group.Go(func() error {
-			return o.writeNode(CollectorDir(o.Dir, name), identity.Identity{Role: identity.Collector, Name: name}, nil, files(name)...)
+			return o.writeNode(CollectorDir(o.Dir, name), principal.Identity{Role: principal.Collector, Name: name}, nil, files(name)...)
 		})
 	}
 	return group.Wait()
@@ -187,6 +188,6 @@ func (o *Operator) writeAggregator(member Member, extra ...file) error {
 	if !slices.Contains(hosts, host) {
 		hosts = append(hosts, host)
 	}
-	id := identity.Identity{Role: identity.Aggregator, Name: strconv.Itoa(member.Index)}
+	id := principal.Identity{Role: principal.Aggregator, Name: strconv.Itoa(member.Index)}
 	return o.writeNode(AggregatorDir(o.Dir, member.Index), id, hosts, slices.Concat(o.publicFiles(), extra, []file{aggregatorsKeyFile(o.Tokens.current())})...)
 }

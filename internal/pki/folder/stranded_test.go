@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -14,7 +15,7 @@ import (
 func oldFleet(t *testing.T) *folder.Operator {
 	dir := filepath.Join(t.TempDir(), "fleet")
 	must.Do(folder.Init(dir, folder.Options{
-		Inventory: placement.SyntheticInventory(10), Collectors: placement.SyntheticCollectors(3), PerLine: 3, Aggregators: []string{"old:7400"},
+		Inventory: topology.SyntheticInventory(10), Collectors: placement.SyntheticCollectors(3), PerLine: 3, Aggregators: []string{"old:7400"},
 	}))
 	return must.Get(folder.LoadOperator(dir))
 }

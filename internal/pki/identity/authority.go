@@ -13,6 +13,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 const (
@@ -59,7 +61,7 @@ func ParseAuthority(pair KeyPair) (*Authority, error) {
 
 // Issue makes a new key and certificate for a node. An aggregator's is also a
 // server certificate for hosts, so that ordinary HTTPS clients accept it.
-func (a *Authority) Issue(id Identity, validity time.Duration, hosts ...string) (KeyPair, error) {
+func (a *Authority) Issue(id principal.Identity, validity time.Duration, hosts ...string) (KeyPair, error) {
 	return a.Renew(nil, id, validity, hosts...)
 }
 
@@ -76,12 +78,12 @@ func ParseCertificate(text []byte) (*x509.Certificate, error) {
 }
 
 // Renew is Issue for a node that may have a certificate, in PEM. The new one is later than that, whatever the clock says.
-func (a *Authority) Renew(previous []byte, id Identity, validity time.Duration, hosts ...string) (KeyPair, error) {
+func (a *Authority) Renew(previous []byte, id principal.Identity, validity time.Duration, hosts ...string) (KeyPair, error) {
 	template := nodeTemplate(a.parsed.Leaf, id)
 	if cert, err := ParseCertificate(previous); err == nil && slices.Equal(cert.Subject.Organization, template.Subject.Organization) {
 		template.NotBefore = cert.NotBefore.Add(time.Second)
 	}
-	if id.Role == Aggregator {
+	if id.Role == principal.Aggregator {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
 	addHosts(template, hosts)
@@ -92,7 +94,7 @@ func (a *Authority) Renew(previous []byte, id Identity, validity time.Duration, 
 	return pair, err
 }
 
-func nodeTemplate(root *x509.Certificate, id Identity) *x509.Certificate {
+func nodeTemplate(root *x509.Certificate, id principal.Identity) *x509.Certificate {
 	return &x509.Certificate{
 		Subject:               pkix.Name{Organization: root.Subject.Organization, OrganizationalUnit: []string{string(id.Role)}, CommonName: id.Name},
 		BasicConstraintsValid: true,

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // The files of a node's credentials.
@@ -23,11 +25,11 @@ const (
 // Credentials are what a node proves itself with, and whom it trusts.
 type Credentials struct {
 	// Ended, if set, reports whether a peer's certificate is from before a finished renewal. Set it before the first handshake.
-	Ended func(who Identity, issued int64) bool
+	Ended func(who principal.Identity, issued int64) bool
 	// Pinned, if set, returns the pin of a collector. Set it before the first handshake.
-	Pinned func(collector string) Pin
+	Pinned func(collector string) principal.Pin
 
-	id       Identity
+	id       principal.Identity
 	root     *x509.Certificate
 	roots    *x509.CertPool
 	distrust Distrust
@@ -97,7 +99,7 @@ func Load(dir string) (*Credentials, error) {
 }
 
 // Identity returns whom the credentials belong to.
-func (c *Credentials) Identity() Identity { return c.id }
+func (c *Credentials) Identity() principal.Identity { return c.id }
 
 // Founded returns when the cluster's authority was made, by the clock of the machine that made it.
 func (c *Credentials) Founded() time.Time { return time.Unix(Issued(c.root), 0) }
@@ -112,7 +114,7 @@ func (c *Credentials) AlsoDistrust(d Distrust, source string) { c.told.Store(&to
 func (c *Credentials) Leaf() *x509.Certificate { return c.certificate().Leaf }
 
 // Inspect says whose a certificate in PEM is, and when it was issued. It fails unless that is a valid one of this cluster's.
-func (c *Credentials) Inspect(text []byte) (who Identity, issued int64, _ error) {
+func (c *Credentials) Inspect(text []byte) (who principal.Identity, issued int64, _ error) {
 	cert, err := ParseCertificate(text)
 	if err != nil {
 		return who, 0, err
@@ -124,26 +126,33 @@ func (c *Credentials) Inspect(text []byte) (who Identity, issued int64, _ error)
 	return who, Issued(cert), c.verify(cert, x509.ExtKeyUsageClientAuth)
 }
 
-// Watch returns a check of whether a connection's peer has had its certificate ended, then or since.
+// Watch returns a check of whether a connection's peer has had its certificate ended or run out, then or since.
 func (c *Credentials) Watch(state tls.ConnectionState) (check func() error) {
 	who, known := Peer(state)
 	if !known {
 		return func() error { return nil }
 	}
-	issued, pin := Issued(state.PeerCertificates[0]), PinOf(state.PeerCertificates[0])
-	return func() error { return c.checkCurrent(who, issued, pin) }
+	leaf := state.PeerCertificates[0]
+	// What is left of the certificate is counted on the monotonic clock, or one wrong time server would end all of the cluster's links.
+	issued, pin, began, left := Issued(leaf), PinOf(leaf), time.Now(), time.Until(leaf.NotAfter)
+	return func() error {
+		if time.Since(began) > left {
+			return fmt.Errorf("the certificate of %v has expired", who)
+		}
+		return c.checkCurrent(who, issued, pin)
+	}
 }
 
 // checkCurrent refuses a certificate that was replaced. Once a collector has joined, only its pin counts.
-func (c *Credentials) checkCurrent(who Identity, issued int64, pin Pin) error {
-	var pinned Pin
-	if who.Role == Collector && c.Pinned != nil {
+func (c *Credentials) checkCurrent(who principal.Identity, issued int64, pin principal.Pin) error {
+	var pinned principal.Pin
+	if who.Role == principal.Collector && c.Pinned != nil {
 		pinned = c.Pinned(who.Name)
 	}
 	switch {
 	case pin != pinned:
 		return fmt.Errorf("the key of %v is not the one that it last joined with", who)
-	case pin == Pin{} && c.Ended != nil && c.Ended(who, issued):
+	case pin == principal.Pin{} && c.Ended != nil && c.Ended(who, issued):
 		return fmt.Errorf("the certificate of %v is from before its renewal", who)
 	}
 	return nil
@@ -241,13 +250,13 @@ func (c *Credentials) ClientTLS(proto string) *tls.Config {
 }
 
 func (c *Credentials) verifyAggregator(state tls.ConnectionState) error {
-	if id, ok := Peer(state); !ok || id.Role != Aggregator {
+	if id, ok := Peer(state); !ok || id.Role != principal.Aggregator {
 		return errors.New("the server is not a Quorvet aggregator")
 	}
 	if err := c.verify(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth); err != nil {
 		return err
 	}
-	if c.id.Role == Aggregator { // It goes by the cluster's own revocations.
+	if c.id.Role == principal.Aggregator { // It goes by the cluster's own revocations.
 		return c.Watch(state)()
 	}
 	return c.CheckDistrust(state.PeerCertificates[0])

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // These begin the lines of ca.pem that name an aggregator by its index. Other programs skip such text (RFC 7468, section 2).
@@ -80,7 +82,7 @@ func (d Distrust) Check(cert *x509.Certificate, source string) error {
 	who, _ := subject(cert)
 	index, _ := strconv.Atoi(who.Name) // The authority names every aggregator by its index.
 	switch {
-	case who.Role != Aggregator || Issued(cert) >= d[index]:
+	case who.Role != principal.Aggregator || Issued(cert) >= d[index]:
 		return nil
 	case d[index] == never:
 		return fmt.Errorf("the server is aggregator %d, which %s lists as removed", index, source)

@@ -5,12 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // FuzzToken wants no token to pass but the one that was issued. Its end can be neither moved nor dropped.
 func FuzzToken(f *testing.F) {
-	ana, end := identity.Identity{Role: identity.Responder, Name: "ana"}, time.Unix(1_900_000_000, 0)
+	ana, end := principal.Identity{Role: principal.Responder, Name: "ana"}, time.Unix(1_900_000_000, 0)
 	keys, issued := []identity.TokenKey{identity.NewTokenKey(), identity.NewSharedTokenKey()}, []string{}
 	for _, key := range keys {
 		token := key.IssueUntil(ana, end)

@@ -2,18 +2,21 @@ package identity
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // node returns credentials that one authority issued, and that trust another.
-func node(issuer, trusted *Authority, id Identity, validity time.Duration) *Credentials {
+func node(issuer, trusted *Authority, id principal.Identity, validity time.Duration) *Credentials {
 	return must.Get(New(must.Get(issuer.Issue(id, validity)), trusted.Cert))
 }
 
@@ -39,7 +42,7 @@ func handshake(t *testing.T, server, client *tls.Config) (tls.ConnectionState, e
 
 func TestOnlyThisClustersNodesConnect(t *testing.T) {
 	ours, theirs := must.Get(NewAuthority("ours")), must.Get(NewAuthority("theirs"))
-	aggregatorID, collectorID := Identity{Aggregator, "0"}, Identity{Collector, "edge 1"}
+	aggregatorID, collectorID := principal.Identity{Role: principal.Aggregator, Name: "0"}, principal.Identity{Role: principal.Collector, Name: "edge 1"}
 	aggregator, collector := node(ours, ours, aggregatorID, day), node(ours, ours, collectorID, day)
 
 	state, err := handshake(t, aggregator.ServerTLS("p"), collector.ClientTLS("p"))
@@ -59,7 +62,7 @@ func TestOnlyThisClustersNodesConnect(t *testing.T) {
 }
 
 func TestRenewalNeedsNoRestart(t *testing.T) {
-	ca, dir, id := must.Get(NewAuthority("ours")), t.TempDir(), Identity{Collector, "a"}
+	ca, dir, id := must.Get(NewAuthority("ours")), t.TempDir(), principal.Identity{Role: principal.Collector, Name: "a"}
 	install := func(name string, data []byte) {
 		path := filepath.Join(dir, name)
 		must.Do(os.WriteFile(path+".new", data, 0o600))
@@ -69,13 +72,13 @@ func TestRenewalNeedsNoRestart(t *testing.T) {
 	install(CAFile, ca.Cert)
 	install(CertFile, old.Cert)
 	install(KeyFile, old.Key)
-	collector, server := must.Get(Load(dir)), node(ca, ca, Identity{Aggregator, "0"}, day).ServerTLS()
+	collector, server := must.Get(Load(dir)), node(ca, ca, principal.Identity{Role: principal.Aggregator, Name: "0"}, day).ServerTLS()
 	client := collector.ClientTLS("")
 	presentsRenewed := func() bool {
 		return time.Until(must.Get(handshake(t, server, client)).PeerCertificates[0].NotAfter) > 50*day
 	}
 
-	other := must.Get(ca.Issue(Identity{Collector, "b"}, 100*day))
+	other := must.Get(ca.Issue(principal.Identity{Role: principal.Collector, Name: "b"}, 100*day))
 	install(KeyFile, other.Key)
 	install(CertFile, other.Cert)
 	if presentsRenewed() {
@@ -92,7 +95,7 @@ func TestRenewalNeedsNoRestart(t *testing.T) {
 
 func TestTokens(t *testing.T) {
 	for _, newKey := range []func() TokenKey{NewTokenKey, NewSharedTokenKey} {
-		key, id := newKey(), Identity{Reader, "dashboard.ünï"}
+		key, id := newKey(), principal.Identity{Role: principal.Reader, Name: "dashboard.ünï"}
 		token := key.Issue(id)
 		checker, _ := ParseTokenKey(key.ForChecking().Text())
 		if got, err := checker.Verify(token); err != nil || got != id || checker.Fingerprint() != key.Fingerprint() {
@@ -101,7 +104,7 @@ func TestTokens(t *testing.T) {
 		swapVersion := strings.NewReplacer("qv1", "qv2", "qv2", "qv1")
 		for _, bad := range []string{
 			"", token + "x", token + "\n", token[:len(token)-1], strings.Replace(token, "reader", "operator", 1), swapVersion.Replace(token[:3]) + token[3:],
-			"qv9" + token[3:], newKey().Issue(id), key.Issue(Identity{Aggregator, "0"}),
+			"qv9" + token[3:], newKey().Issue(id), key.Issue(principal.Identity{Role: principal.Aggregator, Name: "0"}),
 		} {
 			if got, err := checker.Verify(bad); err == nil {
 				t.Errorf("%q passed as %v", bad, got)
@@ -113,8 +116,25 @@ func TestTokens(t *testing.T) {
 func TestWhatChecksATokenSignsNoneAsAnyKindOfKey(t *testing.T) {
 	checker := NewTokenKey().ForChecking()
 	for _, kind := range []string{sharedKey, signingKey, checkingKey} {
-		if got, err := checker.Verify(newKey(kind, checker.bytes).Issue(Identity{Operator, "thief"})); err == nil {
+		if got, err := checker.Verify(newKey(kind, checker.bytes).Issue(principal.Identity{Role: principal.Operator, Name: "thief"})); err == nil {
 			t.Errorf("as %s, it made a token for %v", kind, got)
 		}
 	}
+}
+
+func TestAnOpenConnectionEndsWithItsCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ca := must.Get(NewAuthority("ours"))
+		aggregator := node(ca, ca, principal.Identity{Role: principal.Aggregator, Name: "0"}, 2*day)
+		collector := node(ca, ca, principal.Identity{Role: principal.Collector, Name: "a"}, day)
+		check := aggregator.Watch(tls.ConnectionState{PeerCertificates: []*x509.Certificate{collector.Leaf()}})
+		time.Sleep(day)
+		if err := check(); err != nil {
+			t.Errorf("at its last moment: %v", err)
+		}
+		time.Sleep(time.Second)
+		if check() == nil {
+			t.Error("it outlasts its certificate")
+		}
+	})
 }

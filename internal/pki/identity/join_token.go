@@ -11,6 +11,8 @@ import (
 	"errors"
 	"strings"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // Joining is a chain of two signatures:
@@ -76,7 +78,7 @@ func (a *Authority) JoinToken(collector string, serial int64, expires time.Time,
 	if err != nil {
 		return "", err
 	}
-	pass, err := a.addPass(nil, Identity{Collector, collector})
+	pass, err := a.addPass(nil, principal.Identity{Role: principal.Collector, Name: collector})
 	if err != nil {
 		return "", err
 	}
@@ -149,7 +151,7 @@ func (t *JoinToken) Applicant(keyText []byte) (*Applicant, error) {
 	if err != nil {
 		return nil, err
 	}
-	trust.id, trust.pass = Identity{Collector, t.Collector}, t.encoded.Pass
+	trust.id, trust.pass = principal.Identity{Role: principal.Collector, Name: t.Collector}, t.encoded.Pass
 	der, err := asn1.Marshal(encodedClaim{t.encoded.Signed, public, ed25519.Sign(ed25519.NewKeyFromSeed(t.encoded.Seed), append([]byte(claimPurpose), public...))})
 	return &Applicant{trust: trust, key: key, request: Request{Claim: der}}, err
 }
@@ -157,7 +159,7 @@ func (t *JoinToken) Applicant(keyText []byte) (*Applicant, error) {
 // IsFor reports whether the token is for the holder of some credentials, in the same cluster.
 func (t *JoinToken) IsFor(c *Credentials) bool {
 	_, err := t.encoded.Signed.verify(c.root)
-	return err == nil && c.id == Identity{Collector, t.Collector}
+	return err == nil && c.id == principal.Identity{Role: principal.Collector, Name: t.Collector}
 }
 
 type encodedClaim struct {
@@ -169,24 +171,16 @@ type encodedClaim struct {
 type Claim struct {
 	Grant
 	key crypto.PublicKey
-	pin Pin
+	pin principal.Pin
 	der []byte
 }
 
 // Pin returns what the cluster records of the claim.
-func (c Claim) Pin() Pin { return c.pin }
+func (c Claim) Pin() principal.Pin { return c.pin }
 
-// A Pin names the one key with which a collector that has joined may connect. It is zero for any other node.
-type Pin struct {
-	// Serial is that of the token which chose the key.
-	Serial int64 `json:"serial"`
-	// Key is a digest of the public key.
-	Key string `json:"key"`
-}
-
-func newPin(serial int64, publicKey []byte) Pin {
+func newPin(serial int64, publicKey []byte) principal.Pin {
 	digest := sha256.Sum256(publicKey)
-	return Pin{serial, tokenEncoding.EncodeToString(digest[:])}
+	return principal.Pin{Serial: serial, Key: tokenEncoding.EncodeToString(digest[:])}
 }
 
 func verifyClaim(der []byte, root *x509.Certificate) (Claim, error) {

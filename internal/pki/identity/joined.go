@@ -10,6 +10,8 @@ import (
 	"errors"
 	"net/url"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // The root key is offline, so an aggregator signs the certificate of a collector that has joined.
@@ -97,7 +99,7 @@ func (c *Credentials) VerifyRequest(request Request, state tls.ConnectionState) 
 
 // Certify has an aggregator make the chain for a claim: the collector's certificate, and then its own.
 func (c *Credentials) Certify(claim Claim, now time.Time) ([][]byte, error) {
-	own, template := c.certificate(), nodeTemplate(c.root, Identity{Collector, claim.Collector})
+	own, template := c.certificate(), nodeTemplate(c.root, principal.Identity{Role: principal.Collector, Name: claim.Collector})
 	template.NotBefore, template.NotAfter = now, now.Add(JoinedValidity)
 	template.URIs = []*url.URL{{Scheme: claimScheme, Opaque: tokenEncoding.EncodeToString(claim.der)}}
 	leaf, err := x509.CreateCertificate(rand.Reader, template, own.Leaf, claim.key, own.PrivateKey)
@@ -113,11 +115,11 @@ func claimIn(cert *x509.Certificate) []byte {
 }
 
 // PinOf returns the pin that a certificate needs. It checks no signature.
-func PinOf(cert *x509.Certificate) Pin {
+func PinOf(cert *x509.Certificate) principal.Pin {
 	var claim encodedClaim
 	var grant Grant
 	if der := claimIn(cert); der == nil || !fromDER(der, &claim) || !fromDER(claim.Signed.Grant, &grant) {
-		return Pin{}
+		return principal.Pin{}
 	}
 	return newPin(grant.Serial, cert.RawSubjectPublicKeyInfo)
 }
@@ -144,10 +146,10 @@ func (c *Credentials) verifyJoined(chain []*x509.Certificate) (Claim, error) {
 	if err != nil {
 		return Claim{}, err
 	}
-	if who, _ := subject(leaf); who != (Identity{Collector, claim.Collector}) || PinOf(leaf) != claim.pin {
+	if who, _ := subject(leaf); who != (principal.Identity{Role: principal.Collector, Name: claim.Collector}) || PinOf(leaf) != claim.pin {
 		return Claim{}, errors.New("the certificate has another name or key than its join token gave")
 	}
-	if by, _ := subject(issuer); by.Role != Aggregator || !signedBy(issuer, c.root) || !signedBy(leaf, issuer) {
+	if by, _ := subject(issuer); by.Role != principal.Aggregator || !signedBy(issuer, c.root) || !signedBy(leaf, issuer) {
 		return Claim{}, errors.New("no aggregator of this cluster signed the certificate")
 	}
 	return claim, nil

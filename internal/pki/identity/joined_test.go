@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -22,7 +23,7 @@ func applying(ca *Authority, name string, serial int64) (*JoinToken, *Applicant,
 // The thief has an aggregator's key, has seen a claim in flight, and can write any pin to the log.
 func TestAStolenAggregatorCannotPassAsACollector(t *testing.T) {
 	ca := must.Get(NewAuthority("c"))
-	thief, honest := node(ca, ca, Identity{Aggregator, "0"}, day).certificate(), node(ca, ca, Identity{Aggregator, "1"}, day)
+	thief, honest := node(ca, ca, principal.Identity{Role: principal.Aggregator, Name: "0"}, day).certificate(), node(ca, ca, principal.Identity{Role: principal.Aggregator, Name: "1"}, day)
 	token, applicant, ownersKey := applying(ca, "edge", 1)
 	if bytes.Contains(applicant.request.Claim, token.encoded.Seed) {
 		t.Fatal("the request gives the token away")
@@ -33,9 +34,9 @@ func TestAStolenAggregatorCannotPassAsACollector(t *testing.T) {
 	fromDER(seen.der, &edited)
 	edited.Key = must.Get(x509.MarshalPKIXPublicKey(key.Public()))
 	_, foreign, foreignKey := applying(must.Get(NewAuthority("c")), "edge", 2)
-	edge := Identity{Collector, "edge"}
+	edge := principal.Identity{Role: principal.Collector, Name: "edge"}
 	for name, forged := range map[string]struct {
-		id     Identity
+		id     principal.Identity
 		claim  Claim
 		key    []byte
 		signer *tls.Certificate
@@ -45,15 +46,15 @@ func TestAStolenAggregatorCannotPassAsACollector(t *testing.T) {
 		"its own key in the claim":    {edge, Claim{key: key.Public(), der: must.Get(asn1.Marshal(edited))}, thiefsKey, thief},
 		"no claim":                    {edge, Claim{key: key.Public()}, thiefsKey, thief},
 		"a token of its own making":   {edge, Claim{key: foreign.key.Public(), der: foreign.request.Claim}, foreignKey, thief},
-		"one collector as another":    {Identity{Collector, "other"}, seen, ownersKey, thief},
-		"a collector as aggregator":   {Identity{Aggregator, "edge"}, seen, ownersKey, thief},
-		"a collector gives the dates": {edge, seen, ownersKey, node(ca, ca, Identity{Collector, "other"}, day).certificate()},
+		"one collector as another":    {principal.Identity{Role: principal.Collector, Name: "other"}, seen, ownersKey, thief},
+		"a collector as aggregator":   {principal.Identity{Role: principal.Aggregator, Name: "edge"}, seen, ownersKey, thief},
+		"a collector gives the dates": {edge, seen, ownersKey, node(ca, ca, principal.Identity{Role: principal.Collector, Name: "other"}, day).certificate()},
 	} {
 		template := nodeTemplate(honest.root, forged.id)
 		template.NotAfter, template.URIs = time.Now().Add(day), must.Get(x509.ParseCertificate(must.Get(honest.Certify(forged.claim, time.Now()))[0])).URIs
 		leaf := must.Get(x509.CreateCertificate(rand.Reader, template, forged.signer.Leaf, forged.claim.key, forged.signer.PrivateKey))
 		shown := must.Get(New(KeyPair{append(certificatePEM(leaf), certificatePEM(forged.signer.Leaf.Raw)...), forged.key}, ca.Cert))
-		honest.Pinned = func(string) Pin { return PinOf(shown.Leaf()) }
+		honest.Pinned = func(string) principal.Pin { return PinOf(shown.Leaf()) }
 		if _, err := handshake(t, honest.ServerTLS("p"), shown.ClientTLS("p")); (err == nil) != (name == "") {
 			t.Errorf("the handshake with %q gave %v", name, err)
 		}
@@ -62,7 +63,7 @@ func TestAStolenAggregatorCannotPassAsACollector(t *testing.T) {
 
 func TestARequestIsGoodOnOneConnection(t *testing.T) {
 	ca := must.Get(NewAuthority("c"))
-	aggregator := node(ca, ca, Identity{Aggregator, "0"}, day)
+	aggregator := node(ca, ca, principal.Identity{Role: principal.Aggregator, Name: "0"}, day)
 	_, applicant, _ := applying(ca, "edge", 1)
 	connect := func() tls.ConnectionState {
 		return must.Get(handshake(t, aggregator.ServerTLS("p"), applicant.ClientTLS("p")))
@@ -82,9 +83,9 @@ func TestAJoinTokenTrustsOnlyThePresentAggregatorsOfItsCluster(t *testing.T) {
 	ca.Cert = NewDistrust([]int{1}, nil).AddTo(ca.Cert)
 	_, applicant, _ := applying(ca, "edge", 1)
 	for name, server := range map[string]*Credentials{
-		"a removed aggregator": node(ca, ca, Identity{Aggregator, "1"}, day),
-		"another cluster":      node(other, other, Identity{Aggregator, "0"}, day),
-		"a collector":          node(ca, ca, Identity{Collector, "0"}, day),
+		"a removed aggregator": node(ca, ca, principal.Identity{Role: principal.Aggregator, Name: "1"}, day),
+		"another cluster":      node(other, other, principal.Identity{Role: principal.Aggregator, Name: "0"}, day),
+		"a collector":          node(ca, ca, principal.Identity{Role: principal.Collector, Name: "0"}, day),
 	} {
 		if _, err := handshake(t, server.ServerTLS("p"), applicant.ClientTLS("p")); err == nil {
 			t.Errorf("it trusts %s", name)

@@ -8,6 +8,8 @@ import (
 	"encoding/asn1"
 	"strconv"
 	"strings"
+
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // Whoever stole one aggregator's key could tell its callers that the true aggregators have been removed.
@@ -64,7 +66,7 @@ func Proven(proof string, root *x509.Certificate, distrusted Distrust) Distrust 
 		}
 		if signer.Equal(root) {
 			proven = proven.With(word)
-		} else if who, _ := subject(signer); who.Role == Aggregator {
+		} else if who, _ := subject(signer); who.Role == principal.Aggregator {
 			own, _ := strconv.Atoi(who.Name) // The authority names every aggregator by its index.
 			if distrusted.Check(signer, "") != nil {
 				word = word.Within(Distrust{own: distrusted[own]})

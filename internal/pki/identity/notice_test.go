@@ -6,26 +6,27 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestOnlyTwoAggregatorsOrTheRootEndAnothersCertificate(t *testing.T) {
 	ca, foreign := must.Get(NewAuthority("test")), must.Get(NewAuthority("test"))
-	node := func(a *Authority, role Role, name string) *Credentials {
-		return must.Get(New(must.Get(a.Issue(Identity{role, name}, time.Hour)), a.Cert))
+	node := func(a *Authority, role principal.Role, name string) *Credentials {
+		return must.Get(New(must.Get(a.Issue(principal.Identity{Role: role, Name: name}, time.Hour)), a.Cert))
 	}
 	claim, removed := NewDistrust([]int{0, 1}, nil), NewDistrust([]int{3}, nil)
 	var notices []string // Only the first four count, and the first two as one.
 	for _, signer := range []interface {
 		SignNotice(Distrust) (string, error)
 	}{
-		node(ca, Aggregator, "1"), node(ca, Aggregator, "1"), node(ca, Aggregator, "2"), ca,
-		node(ca, Aggregator, "3"), node(ca, Collector, "4"), node(foreign, Aggregator, "5"), foreign,
+		node(ca, principal.Aggregator, "1"), node(ca, principal.Aggregator, "1"), node(ca, principal.Aggregator, "2"), ca,
+		node(ca, principal.Aggregator, "3"), node(ca, principal.Collector, "4"), node(foreign, principal.Aggregator, "5"), foreign,
 	} {
 		notices = append(notices, must.Get(signer.SignNotice(claim)))
 	}
-	collector, random := node(ca, Collector, "edge"), rand.New(rand.NewPCG(1, 2))
+	collector, random := node(ca, principal.Collector, "edge"), rand.New(rand.NewPCG(1, 2))
 	for range 200 {
 		var proof []string
 		signed := map[int]bool{}
@@ -45,11 +46,11 @@ func TestOnlyTwoAggregatorsOrTheRootEndAnothersCertificate(t *testing.T) {
 // A collector cannot tell how many voters there are, so it cannot ask for most of them.
 func TestKnownIssueTwoStolenAggregatorsTurnACollectorAgainstTheRest(t *testing.T) {
 	ca, lie := must.Get(NewAuthority("test")), NewDistrust([]int{0, 1, 2}, nil)
-	node := func(role Role, name string) *Credentials {
-		return must.Get(New(must.Get(ca.Issue(Identity{role, name}, time.Hour)), ca.Cert))
+	node := func(role principal.Role, name string) *Credentials {
+		return must.Get(New(must.Get(ca.Issue(principal.Identity{Role: role, Name: name}, time.Hour)), ca.Cert))
 	}
-	collector := node(Collector, "edge")
-	collector.Hear(lie, must.Get(node(Aggregator, "3").SignNotice(lie))+" "+must.Get(node(Aggregator, "4").SignNotice(lie)))
-	err := collector.CheckDistrust(node(Aggregator, "0").Leaf())
+	collector := node(principal.Collector, "edge")
+	collector.Hear(lie, must.Get(node(principal.Aggregator, "3").SignNotice(lie))+" "+must.Get(node(principal.Aggregator, "4").SignNotice(lie)))
+	err := collector.CheckDistrust(node(principal.Aggregator, "0").Leaf())
 	knownbug.Shows(t, err != nil, "a true aggregator gave the error %v", err)
 }

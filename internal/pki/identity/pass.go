@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // A pass lets an aggregator tell a collector from the others at its address before it spends a handshake on either.
@@ -27,10 +29,10 @@ func passMAC(key, text string) string {
 }
 
 // addPass adds that line to a node's key. The key of passes follows from the authority's, so there is nothing more to keep.
-func (a *Authority) addPass(key []byte, id Identity) ([]byte, error) {
+func (a *Authority) addPass(key []byte, id principal.Identity) ([]byte, error) {
 	secret, err := x509.MarshalPKCS8PrivateKey(a.parsed.PrivateKey)
 	pass := passMAC(string(secret), "quorvet passes 1")
-	if id.Role != Aggregator {
+	if id.Role != principal.Aggregator {
 		holder := passMAC("", id.Name)
 		pass = passPrefix + holder + "." + passMAC(pass, holder)
 	}

@@ -7,6 +7,8 @@ import (
 	"crypto/x509"
 	"strconv"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // ticketPurpose keeps the key of tickets apart from any other use of the private key, and versions them.
@@ -68,7 +70,7 @@ func (c *Credentials) holdsEnded(session *tls.SessionState) bool {
 	copy(extra[:], session.Extra)
 	issued, _ := strconv.ParseInt(string(extra[1]), 10, 64)
 	serial, _ := strconv.ParseInt(string(extra[2]), 10, 64)
-	return c.checkCurrent(Identity{Collector, string(extra[0])}, issued, Pin{serial, string(extra[3])}) != nil
+	return c.checkCurrent(principal.Identity{Role: principal.Collector, Name: string(extra[0])}, issued, principal.Pin{Serial: serial, Key: string(extra[3])}) != nil
 }
 
 // TicketHolder returns the collector to which this aggregator gave a ticket, or "". Tickets travel in the clear, so this proves no identity.

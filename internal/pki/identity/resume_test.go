@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -18,8 +19,8 @@ func (s *oneSession) Get(string) (*tls.ClientSessionState, bool) {
 func (s *oneSession) Put(_ string, session *tls.ClientSessionState) { s.ClientSessionState = session }
 
 func TestWhereATicketIsGood(t *testing.T) {
-	ca, collectorID := must.Get(NewAuthority("ours")), Identity{Collector, "edge"}
-	issuer := node(ca, ca, Identity{Aggregator, "0"}, day)
+	ca, collectorID := must.Get(NewAuthority("ours")), principal.Identity{Role: principal.Collector, Name: "edge"}
+	issuer := node(ca, ca, principal.Identity{Role: principal.Aggregator, Name: "0"}, day)
 	door := func(aggregator *Credentials, later time.Duration) *tls.Config {
 		config := aggregator.ResumingTLS("p")
 		config.Time = func() time.Time { return time.Now().Add(later) }
@@ -33,7 +34,7 @@ func TestWhereATicketIsGood(t *testing.T) {
 		want     string
 	}{
 		"the same aggregator, restarted":  {day, []*tls.Config{door(issuer, 0)}, "resumed"},
-		"another aggregator":              {day, []*tls.Config{door(node(ca, ca, Identity{Aggregator, "1"}, day), 0)}, "full"},
+		"another aggregator":              {day, []*tls.Config{door(node(ca, ca, principal.Identity{Role: principal.Aggregator, Name: "1"}, day), 0)}, "full"},
 		"six days on":                     {30 * day, []*tls.Config{door(issuer, 6*day)}, "resumed"},
 		"eight days on":                   {30 * day, []*tls.Config{door(issuer, 8*day)}, "full"},
 		"the ticket of a resumed session": {day, []*tls.Config{door(issuer, 0), door(issuer, 0)}, "full"},

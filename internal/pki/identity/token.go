@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/principal"
 )
 
 // A token is a version, the role, the name and a proof of those, joined by dots. The last two are in
@@ -102,7 +104,7 @@ func (k TokenKey) Fingerprint() string {
 	return tokenEncoding.EncodeToString(sum[:8])
 }
 
-func (k TokenKey) claim(id Identity, expires time.Time) string {
+func (k TokenKey) claim(id principal.Identity, expires time.Time) string {
 	holder := string(id.Role) + "." + tokenEncoding.EncodeToString([]byte(id.Name))
 	switch {
 	case !expires.IsZero():
@@ -132,10 +134,10 @@ func CheckExpiry(token string, now time.Time) error {
 }
 
 // Issue returns a token that never expires.
-func (k TokenKey) Issue(id Identity) string { return k.IssueUntil(id, time.Time{}) }
+func (k TokenKey) Issue(id principal.Identity) string { return k.IssueUntil(id, time.Time{}) }
 
 // IssueUntil returns a token that ends at a time, unless that is zero. No cluster accepts it unless the key Signs.
-func (k TokenKey) IssueUntil(id Identity, expires time.Time) string {
+func (k TokenKey) IssueUntil(id principal.Identity, expires time.Time) string {
 	claim := k.claim(id, expires)
 	var proof []byte
 	switch k.kind {
@@ -151,23 +153,23 @@ func (k TokenKey) IssueUntil(id Identity, expires time.Time) string {
 
 // Verify returns whom a token was issued to. Whether it has since expired or been revoked
 // is for the caller to check.
-func (k TokenKey) Verify(token string) (Identity, error) {
+func (k TokenKey) Verify(token string) (principal.Identity, error) {
 	parts := strings.SplitN(token, ".", 4)
 	if len(parts) != 4 {
-		return Identity{}, ErrBadToken
+		return principal.Identity{}, ErrBadToken
 	}
 	if !slices.Contains([]string{sharedToken, signedToken, expiringToken}, parts[0]) {
-		return Identity{}, errors.New("the token has a format version that this build does not know")
+		return principal.Identity{}, errors.New("the token has a format version that this build does not know")
 	}
 	name, err := tokenEncoding.DecodeString(parts[2])
-	id := Identity{Role(parts[1]), string(name)}
-	if err != nil || !id.Role.Includes(Reader) || !k.proves(token, id) {
-		return Identity{}, ErrBadToken
+	id := principal.Identity{Role: principal.Role(parts[1]), Name: string(name)}
+	if err != nil || !id.Role.Includes(principal.Reader) || !k.proves(token, id) {
+		return principal.Identity{}, ErrBadToken
 	}
 	return id, nil
 }
 
-func (k TokenKey) proves(token string, id Identity) bool {
+func (k TokenKey) proves(token string, id principal.Identity) bool {
 	if k.kind == sharedKey {
 		return hmac.Equal([]byte(token), []byte(k.IssueUntil(id, Expiry(token))))
 	}

@@ -18,6 +18,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -109,7 +110,7 @@ func (c Client) ask(ctx context.Context, address string, applicant *identity.App
 	return got, err
 }
 
-func (c Client) exchange(ctx context.Context, address string, applicant *identity.Applicant) (answer Answer, by identity.Identity, _ error) {
+func (c Client) exchange(ctx context.Context, address string, applicant *identity.Applicant) (answer Answer, by principal.Identity, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	dialling, stop := context.WithTimeout(ctx, dialTimeout)

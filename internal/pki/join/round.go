@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
@@ -22,7 +23,7 @@ const (
 
 // A reply is one aggregator's Answer, once it is checked.
 type reply struct {
-	by identity.Identity
+	by principal.Identity
 	// cert is the text of cert.pem.
 	cert    []byte
 	expires time.Time
@@ -34,14 +35,14 @@ type round struct {
 	// granted is nil if none gave a certificate.
 	granted *reply
 	// refusers has those whose answers were Final.
-	refusers         map[identity.Identity]bool
+	refusers         map[principal.Identity]bool
 	refusal, failure error
 }
 
 // askAround asks each address once at most. known has the aggregators that the collector has known so far.
 // If its key has been rejected, it takes a second certificate in any case, since a thief's pins nothing.
 func (c Client) askAround(ctx context.Context, applicant *identity.Applicant, addresses []string, known folder.Layout, rejected bool) round {
-	r := round{refusers: map[identity.Identity]bool{}}
+	r := round{refusers: map[principal.Identity]bool{}}
 	for i, given := 0, len(addresses); i < len(addresses); i++ {
 		got, err := c.ask(ctx, addresses[i], applicant)
 		for _, address := range got.cluster.ReplicaAddresses() { // It may be the last of those that the collector knows.

@@ -25,6 +25,7 @@ func TestSimulationKeepsThePromisesThroughWitnessedStarts(t *testing.T) {
 }
 
 func TestSimulationNoticesMissingWitnesses(t *testing.T) {
+	lengthy.Test(t)
 	violations := 0
 	simulate(200, noWitnesses, func(_ uint64, _ *world, failure any) {
 		if _, broken := failure.(violation); broken {

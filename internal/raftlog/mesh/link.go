@@ -19,11 +19,14 @@ const (
 	minRedial = 20 * time.Millisecond
 	maxRedial = 250 * time.Millisecond
 	// A dial is short, so that a healed network is soon used. Every few
-	// attempts one is long, for a peer that is swamped with handshakes.
+	// attempts one is long, for a peer that is swamped with handshakes. So is any after ErrSwamped.
 	minDialTimeout = time.Second
 	maxDialTimeout = 4 * time.Second
 	longDialEvery  = 3
 )
+
+// ErrSwamped is a Dial's word that the peer's machine took the connection, and that its handshake ran out of time.
+var ErrSwamped = errors.New("the peer is slow to shake hands")
 
 // link keeps one outgoing connection open, and writes its queue to it.
 type link struct {
@@ -50,13 +53,15 @@ func (l *link) wake() {
 }
 
 func (l *link) run() {
+	swamped := false
 	for failures := 1; l.ctx.Err() == nil; failures++ {
 		timeout := minDialTimeout
-		if failures%longDialEvery == 0 {
+		if swamped || failures%longDialEvery == 0 {
 			timeout = maxDialTimeout
 		}
 		conn, err := l.mesh.dial(l.ctx, l.route, timeout)
 		opened := time.Now()
+		swamped = errors.Is(err, ErrSwamped)
 		if err == nil {
 			l.connected.Store(true)
 			err = l.write(conn)

@@ -15,8 +15,8 @@ import (
 	"sync"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/child"
 )
 
@@ -86,7 +86,7 @@ func Create(config Config) (_ *Cluster, err error) {
 	if err := c.initialise(); err != nil {
 		return nil, err
 	}
-	access, err := c.Access(identity.Reader)
+	access, err := c.Access(principal.Reader)
 	if err != nil {
 		return nil, err
 	}
@@ -157,12 +157,12 @@ func (c *Cluster) Close() {
 func (c *Cluster) Failed() <-chan error { return c.group.Failed() }
 
 // Access returns what a reader or an operator needs to call the cluster.
-func (c *Cluster) Access(role identity.Role) (client.Config, error) {
+func (c *Cluster) Access(role principal.Role) (client.Config, error) {
 	return Access(c.Dir, role)
 }
 
 // Access returns what a reader or an operator needs to call the cluster that init made in dir.
-func Access(dir string, role identity.Role) (client.Config, error) {
+func Access(dir string, role principal.Role) (client.Config, error) {
 	access, err := folder.LoadClient(dir, role)
 	if err != nil {
 		return client.Config{}, err

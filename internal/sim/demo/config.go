@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/fleet"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
@@ -54,8 +55,8 @@ type Config struct {
 
 func (c Config) check() error {
 	switch {
-	case c.Lines < 1 || c.Lines > placement.MaxLines:
-		return fmt.Errorf("the number of lines must be from 1 to %d", placement.MaxLines)
+	case c.Lines < 1 || c.Lines > topology.MaxLines:
+		return fmt.Errorf("the number of lines must be from 1 to %d", topology.MaxLines)
 	case c.Collectors < placement.MinPerLine || c.Collectors > placement.MaxCollectors:
 		return fmt.Errorf("the number of collectors must be from %d to %d", placement.MinPerLine, placement.MaxCollectors)
 	case c.PerProcess < 1 || c.PerProcess > fleet.MaxPerProcess:

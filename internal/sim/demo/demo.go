@@ -14,8 +14,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 	"github.com/quorvet/quorvet/internal/sim/child"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
@@ -133,7 +133,7 @@ func (r *run) start(ctx context.Context) (err error) {
 
 // announce says where the running demo can be looked at, and for how long.
 func (r *run) announce() error {
-	operator, err := r.cluster.Access(identity.Operator)
+	operator, err := r.cluster.Access(principal.Operator)
 	if err != nil {
 		return err
 	}
@@ -165,7 +165,7 @@ func (r *run) warnOfOverload() {
 }
 
 func (r *run) measure(ctx context.Context) (*Result, error) {
-	access, err := r.cluster.Access(identity.Reader)
+	access, err := r.cluster.Access(principal.Reader)
 	if err != nil {
 		return nil, err
 	}
@@ -207,7 +207,7 @@ func (r *run) measure(ctx context.Context) (*Result, error) {
 }
 
 func (r *run) operator() (*client.Client, error) {
-	access, err := r.cluster.Access(identity.Operator)
+	access, err := r.cluster.Access(principal.Operator)
 	if err != nil {
 		return nil, err
 	}

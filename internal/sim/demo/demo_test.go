@@ -46,6 +46,7 @@ func TestEndToEnd(t *testing.T) {
 		config := small(binary)
 		config.Lines, config.Collectors, config.Aggregators, config.Scenario.Faults = 200, 5, 1, 4
 		config.Real, config.Polls, config.Window, config.Windows = true, 10, 500*time.Millisecond, 20
+		config.Scenario.Households = 0.05
 		result := run(t, config)
 		if !result.Passed || result.ClearFaults == 0 || result.RealCollectors != 3 || result.CollectorCPU == 0 {
 			t.Errorf("%+v", result)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/sim/score"
@@ -30,7 +30,7 @@ type Edits struct {
 // No collector of the demo probes, so the addresses are never used.
 type editor struct {
 	cluster   *client.Client
-	inventory *placement.Inventory
+	inventory *topology.Inventory
 	key       chance.Key
 	// address is the last one that was given out.
 	address netip.Addr

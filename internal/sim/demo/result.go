@@ -65,11 +65,7 @@ func (r *run) sample() sample {
 	for _, process := range r.fleet {
 		s.fleet = s.fleet.Plus(process.Usage())
 	}
-	for _, id := range fleet.RealProcesses(r.cluster.Dir) {
-		if usage, ok := child.UsageOf(id); ok {
-			s.collectors, s.real = s.collectors.Plus(usage), s.real+1
-		}
-	}
+	s.collectors, s.real = fleet.RealUsage(r.cluster.Dir)
 	return s
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -58,19 +59,25 @@ func (fd *feeder) run(ctx context.Context) {
 	}
 	schedule := fd.fleet.schedule
 	live, first := newLivePoller(schedule, time.Now), schedule.At(time.Now())+1
+	_, cold := os.Stat(filepath.Join(fd.dir, warmName))
+	fd.warm.Store(cold == nil)
 	for window := first; ; window = max(window+1, schedule.At(time.Now())) { // A poller that falls behind skips polls.
 		source, fault := fd.poller.view(fd.id, window)
 		source.OneMetric, source.Samples = false, fd.fleet.Polls
-		if fd.warm.Load() || fd.isWarm(first, window) {
+		if !fd.warm.Load() && fd.isWarm(first, window) {
 			fd.warm.Store(true)
-		} else {
+			if err := os.WriteFile(filepath.Join(fd.dir, warmName), nil, 0o600); err != nil {
+				fd.complain("a feeder cannot note that its collector is warm", err)
+			}
+		}
+		if !fd.warm.Load() {
 			fault = fd.poller.faultless
 		}
 		if !live.poll(ctx, window, source, fd.poller.lines, fd.dated(window, fault), func(round []drawn) { fd.write(ctx, round) }) {
 			return
 		}
-		if fd.fleet.stage.Degraded > 0 {
-			fd.writeLight(ctx, window)
+		if fd.fleet.stage.Degraded+fd.fleet.stage.Households > 0 {
+			fd.writePorts(ctx, window)
 		}
 		// Just after a close, the cores belong to the reports.
 		if pace.Sleep(ctx, time.Until(schedule.End(window).Add(schedule.Window/roundsAWindow/2))) {
@@ -81,8 +88,9 @@ func (fd *feeder) run(ctx context.Context) {
 	}
 }
 
-// warmPolls is how many healthy polls a real collector gets. It would learn a fault that was there from its start.
-const warmPolls = 200
+// warmWindows returns how many healthy windows a real collector gets: its test's warm-up, and 150 polls.
+// It would learn a fault that was there from its start.
+func (c Config) warmWindows() int { return max(20, 150/c.Polls) }
 
 // portWarmPolls is the same for the ports' light, which is polled once a window.
 const portWarmPolls = 30
@@ -90,15 +98,22 @@ const portWarmPolls = 30
 // isWarm reports whether faults may be planted from a window on. A port must not begin degraded, or it would be scored as missed.
 func (fd *feeder) isWarm(first, window int64) bool {
 	portsWarm := fd.fleet.stage.Degraded == 0 || window >= first+portWarmPolls && world.BetweenPlaces(window)
-	return portsWarm && window >= first+warmPolls/int64(fd.fleet.Polls)
+	return portsWarm && window >= first+int64(fd.fleet.warmWindows())
 }
 
-// writeLight sends what each line's port receives from it.
-func (fd *feeder) writeLight(ctx context.Context, window int64) {
+// writePorts sends what each line's port knows of it: its state and its light.
+func (fd *feeder) writePorts(ctx context.Context, window int64) {
 	w, schedule := fd.poller.world, fd.fleet.schedule
 	body, at := fd.body[:0], schedule.Start(window).Add(schedule.Window/2).UnixNano()
 	for position, line := range fd.poller.lines {
-		if !w.Off(line) {
+		if fd.fleet.stage.Households > 0 && (w.Household(line) || !w.Off(line)) {
+			state := "online"
+			if w.Household(line) {
+				state = "dying-gasp"
+			}
+			body = fmt.Appendf(body, "onu,line=%s state=%q %d\n", fd.poller.names[position], state, at)
+		}
+		if fd.fleet.stage.Degraded > 0 && !w.Off(line) {
 			light := telemetry.LineLight(line, fd.id, window, fd.warm.Load() && w.DegradedFor(line/world.PortLines, window) > 0)
 			body = fmt.Appendf(body, "olt,line=%s rx_power_dbm=%.2f %d\n", fd.poller.names[position], light, at)
 		}

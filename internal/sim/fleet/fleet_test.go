@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 	"github.com/quorvet/quorvet/internal/sim/world"
@@ -83,7 +84,7 @@ func (h *harvest) plant(t *testing.T, seed uint64, rule *fdr.Rule) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	inventory, names := placement.SyntheticInventory(lines), make([]string, lines)
+	inventory, names := topology.SyntheticInventory(lines), make([]string, lines)
 	for id := range names {
 		names[id] = inventory.Name(uint32(id))
 	}

@@ -52,6 +52,9 @@ func (p *livePoller) poll(ctx context.Context, window int64, source telemetry.So
 	}
 	for i, round := range p.rounds {
 		p.rounds[i] = round[:0]
+		if p.now().After(p.schedule.End(window).Add(gap)) { // Or it would stay behind for good.
+			continue
+		}
 		if len(round) > 0 && pace.Sleep(ctx, start.Add(time.Duration(i)*gap+gap/2+p.lag).Sub(p.now())) {
 			deliver(round)
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/child"
+	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 	"github.com/quorvet/quorvet/internal/sim/world"
@@ -24,14 +25,16 @@ const (
 	configName = "simulated.yaml"
 	logName    = "collector.log"
 	pidName    = "collector.pid"
+	// warmName says that its warm-up is over, so that it sees the faults at once if the fleet is started again.
+	warmName = "collector.warm"
 )
 
 // CheckReal refuses what only collectors in the fleet's own process can do.
 func (c Config) CheckReal() error {
 	s := c.Scenario
 	switch {
-	case !c.Real && s.Degraded > 0 && s.Source == scenario.Metrics:
-		return errors.New("--degraded needs --real or --source p-values")
+	case !c.Real && s.Degraded+s.Households > 0 && s.Source == scenario.Metrics:
+		return errors.New("--degraded and --households need --real or --source p-values")
 	case !c.Real:
 		return nil
 	case s.Source != scenario.Metrics:
@@ -49,7 +52,7 @@ func (c Config) WarmUp(window time.Duration) time.Duration {
 	if !c.Real {
 		return 0
 	}
-	windows := warmPolls / c.Polls
+	windows := c.warmWindows()
 	if c.Scenario.Degraded > 0 { // At most: see feeder.isWarm.
 		windows = max(windows, portWarmPolls) + world.PlaceCycle
 	}
@@ -80,8 +83,24 @@ func (f *fleet) runReal(ctx context.Context) error {
 		}
 		feeders.Go(func() error { one.run(running); return nil })
 	}
-	<-running.Done()
+	f.logUsage(running)
 	return errors.Join(err, feeders.Wait(), context.Cause(running))
+}
+
+// usageWindows is how many windows one line of logUsage covers.
+const usageWindows = 6
+
+// logUsage tells what this machine's real collectors take, until ctx ends.
+func (f *fleet) logUsage(ctx context.Context) {
+	var before child.Usage
+	for span := usageWindows * f.schedule.Window; pace.Sleep(ctx, time.Until(time.Now().Truncate(span).Add(span+f.schedule.Window*3/4))); {
+		now, count := RealUsage(f.Dir)
+		if each := time.Duration(count * usageWindows); count > 0 && before.CPU > 0 {
+			f.logger.Info("what a real collector takes in a window", "collectors", count,
+				"cpu", (now.CPU-before.CPU)/each, "waited", (now.Waited-before.Waited)/each, "most_mib", now.PeakMemory>>20)
+		}
+		before = now
+	}
 }
 
 func startCollector(processes *child.Group, binary, dir string) error {
@@ -119,14 +138,16 @@ func testConfig() []byte {
 	return fmt.Appendf(text, "  %s: {measures: decibels, bad: low}\n", telemetry.PortMetric)
 }
 
-// RealProcesses returns the ids of the real collectors that fleets have started from a cluster's folder.
-func RealProcesses(dir string) (ids []int) {
+// RealUsage adds up what has been used by the real collectors that fleets have started from a cluster's folder, and that still run.
+func RealUsage(dir string) (total child.Usage, count int) {
 	paths, _ := filepath.Glob(filepath.Join(folder.CollectorDir(dir, "*"), pidName)) // Only a bad pattern fails.
 	for _, path := range paths {
 		text, _ := os.ReadFile(path)
 		if id, err := strconv.Atoi(string(text)); err == nil {
-			ids = append(ids, id)
+			if usage, ok := child.UsageOf(id); ok {
+				total, count = total.Plus(usage), count+1
+			}
 		}
 	}
-	return ids
+	return total, count
 }

@@ -1,6 +1,9 @@
 package fleet
 
 import (
+	"strings"
+	"time"
+
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
@@ -18,6 +21,9 @@ func (f *fleet) window(number int64) *world.Window {
 // why answers for a member that does not run the test, with what it would have measured.
 // A liar gives the right metric with wild numbers, and a made-up one before it.
 func (f *fleet) why(m *member, number int64, name string) []wire.Reason {
+	if place, asksOfRepair := strings.CutPrefix(name, wire.RepairSubject); asksOfRepair {
+		return f.repairOf(m, place)
+	}
 	if number == wire.Now { // It has no warm-up or pause by which to explain a blind line.
 		return nil
 	}
@@ -67,6 +73,15 @@ func (f *fleet) whyPort(m *member, window *world.Window, subject string) []wire.
 		return []wire.Reason{{Metric: telemetry.PortMetric, Value: telemetry.PortLight(port, true), Expected: telemetry.PortLight(port, false)}}
 	}
 	return nil
+}
+
+// repairOf vouches for a place against which the member has nothing to say now. So a liar never does for a port.
+func (f *fleet) repairOf(m *member, subject string) []wire.Reason {
+	assignment := m.uplink.Assignment()
+	if assignment == nil || f.whyPort(m, f.window(assignment.Schedule().LastClosed(time.Now())), subject) != nil {
+		return nil
+	}
+	return []wire.Reason{{Metric: wire.Repaired}}
 }
 
 // portOf returns the number of a member's port that a subject stands for.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/fdr"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/score"
@@ -44,7 +44,7 @@ func (s *Stage) Places(window *world.Window, ports []world.Port, collector uint3
 func (s *Stage) ScorePlaces(window int64, alerts []client.PlaceAlert) (row score.Places) {
 	listed, actual := map[claim]bool{}, map[claim]bool{}
 	for _, alert := range alerts {
-		listed[claim{placement.Place{Region: alert.Region, Node: alert.Node, Port: alert.Port}, alert.Trouble == "dead"}] = true
+		listed[claim{topology.Place{Region: alert.Region, Node: alert.Node, Port: alert.Port}, alert.Trouble == "dead"}] = true
 	}
 	for port, trouble := range s.World.PortTroubles(window) {
 		line := port * world.PortLines
@@ -73,7 +73,7 @@ func (s *Stage) ScorePlaces(window int64, alerts []client.PlaceAlert) (row score
 
 // A claim is that a place is degraded, or dead.
 type claim struct {
-	place placement.Place
+	place topology.Place
 	dead  bool
 }
 
@@ -105,7 +105,7 @@ func (s *Stage) recentEpisodes(window int64) (episodes []world.Episode) {
 func (s *Stage) addPooled(actual map[claim]bool, window int64) {
 	add := func(line uint32) {
 		place := s.Epoch.Inventory.Place(line)
-		actual[claim{place: place}], actual[claim{place: placement.Place{Region: place.Region, Node: place.Node}}] = true, true
+		actual[claim{place: place}], actual[claim{place: topology.Place{Region: place.Region, Node: place.Node}}] = true, true
 	}
 	for _, e := range s.recentEpisodes(window) {
 		for line := e.First; line < e.First+uint32(e.Lines); line += world.PortLines {

@@ -42,7 +42,7 @@ type Scenario struct {
 	Rho            float64     `json:"rho" default:"0.9" help:"Strength of that dependence, from 0 to 1."`
 	Faults         float64     `json:"faults_asked" default:"-1" placeholder:"N" help:"Faulty lines in an average window (default: a thousandth of the lines, or 30 if that is more)."`
 	Off            float64     `json:"off" placeholder:"SHARE" help:"Share of the lines that never have data."`
-	Households     float64     `json:"households,omitempty" placeholder:"SHARE" help:"Share of the lines that are switched off, and say so. It needs --source p-values."`
+	Households     float64     `json:"households,omitempty" placeholder:"SHARE" help:"Share of the lines that are switched off, and say so. It needs --real or --source p-values."`
 	PowerCuts      float64     `json:"power_cuts,omitempty" placeholder:"SHARE" help:"Share of the nodes in which a power cut begins, every 60 windows. A tenth of its dying gasps are lost, and half have a cut fibre inside. It needs --source p-values."`
 	Degraded       float64     `json:"degraded,omitempty" placeholder:"SHARE" help:"Share of the ports whose lines are all slightly worse, for 25 windows in every 60. Liars then attack ports too. It needs --real or --source p-values."`
 	StormEvery     int         `json:"storm_every" placeholder:"N" help:"Make every Nth window a storm."`
@@ -91,8 +91,8 @@ func (s Scenario) World(lines int) (*world.World, error) {
 	if err := s.checkCollectors(); err != nil {
 		return nil, err
 	}
-	if s.Households+s.PowerCuts > 0 && s.Source != PValues {
-		return nil, errors.New("--households and --power-cuts need --source p-values")
+	if s.PowerCuts > 0 && s.Source != PValues {
+		return nil, errors.New("--power-cuts needs --source p-values")
 	}
 	config := world.Default(s.Seed, lines)
 	config.Noise, config.Rho, config.Off, config.Stragglers = s.Noise, s.Rho, s.Off, s.Stragglers

@@ -9,16 +9,15 @@ import (
 
 // Table returns an OnWindow function that prints a heading, then a line for each window.
 func Table(out io.Writer) func(score.Row) {
-	const layout = "%-12v  %-9v  %8v  %6v  %8v  %6v  %12v  %11v  %10v\n"
+	const layout = "%-12v  %-9v  %8v  %6v  %8v  %6v  %13v  %12v  %10v\n"
 	started := false
 	return func(r score.Row) {
 		if !started {
 			started = true
-			fmt.Fprintf(out, layout, "window", "status", "alerts", "late", "true", "false", "missed clear", "missed weak", "latency")
+			fmt.Fprintf(out, layout, "window", "status", "alerts", "late", "true", "false", "clear unfound", "weak unfound", "latency")
 		}
-		missedClear := r.Clear - r.ClearFound
 		fmt.Fprintf(out, layout, r.Window, r.Status, r.Alerts, r.Late, r.True, r.False,
-			missedClear, r.Weak-r.WeakFound, fmt.Sprintf("%.0f ms", r.LatencyMS))
+			r.Clear-r.ClearFound, r.Weak-r.WeakFound, fmt.Sprintf("%.0f ms", r.LatencyMS))
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
@@ -58,7 +59,7 @@ func scoreEnding(t *testing.T, form Form, flawed flaw, inAddenda bool, end endin
 	t.Helper()
 	dir := t.TempDir()
 	err := folder.Init(dir, folder.Options{
-		Inventory: placement.SyntheticInventory(5000), Collectors: placement.SyntheticCollectors(30),
+		Inventory: topology.SyntheticInventory(5000), Collectors: placement.SyntheticCollectors(30),
 		Aggregators: []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}, // Never dialled.
 	})
 	if err != nil {

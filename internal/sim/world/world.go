@@ -9,15 +9,15 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 )
 
 // The topology of a synthetic inventory: consecutive lines share a port, and
 // consecutive ports a node.
 const (
-	PortLines = placement.LinesPerPort
-	NodeLines = placement.PortsPerNode * PortLines
+	PortLines = topology.LinesPerPort
+	NodeLines = topology.PortsPerNode * PortLines
 )
 
 // Noise says how honest collectors' errors depend on each other. Under each
@@ -156,5 +156,8 @@ func (w *World) Config() Config { return w.config }
 
 // Off reports whether a line never has data. One that the world lacks has none.
 func (w *World) Off(line uint32) bool { return w.lacks(line) || w.off.Has(line) }
+
+// Household reports whether a line that is Off says that it has been switched off.
+func (w *World) Household(line uint32) bool { return !w.lacks(line) && w.households.Has(line) }
 
 func (w *World) lacks(line uint32) bool { return int(line) >= w.config.Lines }

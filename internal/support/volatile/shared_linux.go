@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// keptFor is how long a cell that is no longer stored to stays.
+	// keptFor is how long a cell that is no longer stored to stays, unless it is open.
 	keptFor = 24 * time.Hour
 	// A file begins with the time of its store. One that the kernel saw change over storeTime later was put back from a copy.
 	timeBytes = 8
@@ -45,6 +45,7 @@ func openIn(dir, name string) (Cell, error) {
 	if err != nil {
 		return nil, err
 	}
+	_ = unix.Flock(int(file.Fd()), unix.LOCK_SH) // Without it, the cell is only easier to lose.
 	info, err := file.Stat()
 	if err == nil && info.Size() == 0 {
 		err = shared{file}.Store(nil) // This takes its page, so no later store can lack room.
@@ -60,8 +61,20 @@ func removeIdle(dir string) {
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > keptFor {
-			_ = os.Remove(filepath.Join(dir, entry.Name()))
+			removeUnlessOpen(filepath.Join(dir, entry.Name()))
 		}
+	}
+}
+
+// removeUnlessOpen spares the cell of a running process, which would go on storing where its next run cannot look.
+func removeUnlessOpen(path string) {
+	file, err := os.Open(path)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
+		_ = os.Remove(path)
 	}
 }
 

@@ -52,12 +52,24 @@ func TestAFolderThatOthersCanChangeIsRefused(t *testing.T) {
 
 func TestIdleCellsAreRemoved(t *testing.T) {
 	dir, then := memoryDir(t), time.Now().Add(-2*keptFor)
-	must.Get(openIn(dir, "idle"))
+	must.Do(os.WriteFile(filepath.Join(dir, "idle"), nil, 0o600))
 	must.Get(openIn(dir, "used"))
 	must.Do(os.Chtimes(filepath.Join(dir, "idle"), then, then))
 	must.Get(openIn(dir, "very new"))
 	if left := must.Get(os.ReadDir(dir)); len(left) != 2 || left[0].Name() != "used" {
 		t.Fatalf("%v are left", left)
+	}
+}
+
+// It looks idle after a long outage, or to a neighbour whose clock is ahead.
+func TestACellThatIsOpenIsNeverRemoved(t *testing.T) {
+	dir, then := memoryDir(t), time.Now().Add(-2*keptFor)
+	cell := must.Get(openIn(dir, "open"))
+	must.Do(os.Chtimes(filepath.Join(dir, "open"), then, then))
+	must.Get(openIn(dir, "neighbour"))
+	must.Do(cell.Store([]byte("kept")))
+	if got := must.Get(openIn(dir, "open")).Load(); string(got) != "kept" {
+		t.Fatalf("the next run finds %q", got)
 	}
 }
 

@@ -13,10 +13,10 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -31,9 +31,9 @@ func dialFar(ctx context.Context, network, address string) (net.Conn, error) {
 // BenchmarkSets times from the start of a set's commit, which applies it to one replica after another, until each reader has it decoded.
 func BenchmarkSets(b *testing.B) {
 	link(b, *mtu)
-	c := apitest.New(b, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 5})
-	access, names := must.Get(folder.LoadClient(c.Dir, identity.Reader)), new(client.NameCache)
-	must.Do(must.Get(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: c.Token(identity.Reader), Dial: dialFar, Names: names})).LoadNames(b.Context()))
+	c := apitest.New(b, apitest.Options{Inventory: topology.SyntheticInventory(lines), Replicas: 5})
+	access, names := must.Get(folder.LoadClient(c.Dir, principal.Reader)), new(client.NameCache)
+	must.Do(must.Get(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: c.Token(principal.Reader), Dial: dialFar, Names: names})).LoadNames(b.Context()))
 	for _, way := range []string{"json", "one-replica", "parts", "parts-one-frozen"} {
 		for _, alerts := range []int{6000, lines / 2, lines} {
 			b.Run(fmt.Sprintf("%s/alerts=%d", way, alerts), func(b *testing.B) {
@@ -42,7 +42,7 @@ func BenchmarkSets(b *testing.B) {
 				for b.Loop() {
 					readers := make([]*client.Client, 40)
 					for i := range readers {
-						config := client.Config{Addresses: access.Addresses, CA: access.CA, Token: c.Token(identity.Reader), Dial: dialFar, Names: names}
+						config := client.Config{Addresses: access.Addresses, CA: access.CA, Token: c.Token(principal.Reader), Dial: dialFar, Names: names}
 						switch way {
 						case "json":
 							config.Names = nil

@@ -19,10 +19,11 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -35,7 +36,7 @@ const Clear wire.Strength = 255
 // Options describes a test cluster. It has two committees of five.
 type Options struct {
 	// Inventory is 960 synthetic lines by default: one node of 20 ports.
-	Inventory *placement.Inventory
+	Inventory *topology.Inventory
 	// Replicas is 3 by default.
 	Replicas int
 	// SignOn, if set, gives each replica its identity provider.
@@ -73,7 +74,7 @@ type Cluster struct {
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	if options.Inventory == nil {
-		options.Inventory = placement.SyntheticInventory(960)
+		options.Inventory = topology.SyntheticInventory(960)
 	}
 	if options.Replicas == 0 {
 		options.Replicas = 3
@@ -111,16 +112,16 @@ func (c *Cluster) found() {
 }
 
 // Client returns a client of all the replicas, with the token of "ana" in a role.
-func (c *Cluster) Client(role identity.Role) *client.Client {
-	access := must.Get(folder.LoadClient(c.Dir, identity.Reader))
+func (c *Cluster) Client(role principal.Role) *client.Client {
+	access := must.Get(folder.LoadClient(c.Dir, principal.Reader))
 	reader := must.Get(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: c.Token(role), Timeout: time.Minute}))
 	c.t.Cleanup(reader.Close)
 	return reader
 }
 
 // Token returns the token of "ana" in a role.
-func (c *Cluster) Token(role identity.Role) string {
-	return c.Tokens.Issue(identity.Identity{Role: role, Name: "ana"})
+func (c *Cluster) Token(role principal.Role) string {
+	return c.Tokens.Issue(principal.Identity{Role: role, Name: "ana"})
 }
 
 // Head is the state with all that is committed.

@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -149,7 +150,7 @@ func (r *Replica) Size() int {
 // ChangeLines returns the commands that put an inventory, given as CSV, in force after the next window.
 func ChangeLines(head *state.Head, lines string) []state.Command {
 	latest := head.Newest()
-	inventory := must.Get(placement.ReadInventory(strings.NewReader(lines), latest.Inventory))
+	inventory := must.Get(topology.ReadInventory(strings.NewReader(lines), latest.Inventory))
 	plan := state.Plan{Edited: must.Get(latest.Edited(inventory, head.NextNumber(), head.FirstEditable(), placement.Change{}))}
 	if staged := head.Staged(); staged != nil {
 		plan.Staged = must.Get(staged.Following(plan.Edited))

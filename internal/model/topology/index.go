@@ -1,0 +1,111 @@
+package topology
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"runtime"
+	"slices"
+	"sync"
+)
+
+// hashIndex is an open-addressed table from a key to its latest id in [from, to). The keys are kept elsewhere.
+// At least a quarter of its slots are free, and hold 0. The others hold id+1
+// under four bits of the key's hash, which spare most looks at other keys.
+type hashIndex[K comparable] struct {
+	from, to uint32
+	seed     maphash.Seed
+	slots    []uint32
+}
+
+// idMask has room for MaxLines.
+const idMask = 1<<28 - 1
+
+func (x *hashIndex[K]) build(keyOf func(uint32) K) {
+	x.seed, x.slots = maphash.MakeSeed(), make([]uint32, 1<<bits.Len(4*uint(x.to-x.from)/3))
+	// Each key's first slot misses the processor's cache. Read in a tight loop, those misses overlap.
+	const batch = 256
+	var hashes [batch]uint64
+	for from := x.from; from < x.to; from += batch {
+		count, read := min(batch, x.to-from), uint32(0)
+		for i := range count {
+			hashes[i] = maphash.Comparable(x.seed, keyOf(from+i))
+		}
+		for _, hash := range hashes[:count] {
+			read |= x.slots[hash&uint64(len(x.slots)-1)]
+		}
+		runtime.KeepAlive(read)
+		for i := range count {
+			x.enter(keyOf, from+i)
+		}
+	}
+}
+
+// slot returns the slot that holds key, or the free one where it belongs, and the key's bits of hash.
+func (x *hashIndex[K]) slot(keyOf func(uint32) K, key K) (slot *uint32, tag uint32) {
+	hash, mask := maphash.Comparable(x.seed, key), uint64(len(x.slots)-1)
+	tag = uint32(hash>>32) &^ idMask
+	for i := hash; ; i++ {
+		if slot = &x.slots[i&mask]; *slot == 0 || *slot&^idMask == tag && keyOf(*slot&idMask-1) == key {
+			return slot, tag
+		}
+	}
+}
+
+func (x *hashIndex[K]) enter(keyOf func(uint32) K, id uint32) {
+	slot, tag := x.slot(keyOf, keyOf(id))
+	*slot = tag | (id + 1)
+}
+
+func (x *hashIndex[K]) find(keyOf func(uint32) K, key K) (uint32, bool) {
+	if x.from == x.to {
+		return 0, false
+	}
+	slot, _ := x.slot(keyOf, key)
+	if *slot == 0 {
+		return 0, false
+	}
+	return *slot&idMask - 1, true
+}
+
+// grow takes in the next id.
+func (x *hashIndex[K]) grow(keyOf func(uint32) K) {
+	if x.to++; 4*int(x.to-x.from) > 3*len(x.slots) {
+		x.build(keyOf)
+	} else {
+		x.enter(keyOf, x.to-1)
+	}
+}
+
+// layers index a list that only grows. Each covers a stretch of ids, is built when it is first
+// needed, and never changes. So all versions of the list share the large layers at the bottom.
+type layers[K comparable] []*layer[K]
+
+type layer[K comparable] struct {
+	hashIndex[K]
+	built sync.Once
+}
+
+// upTo returns the index of the list once it has so many ids. A layer is over four times as large as the next, so there are few.
+func (l layers[K]) upTo(ids int) layers[K] {
+	top := &layer[K]{hashIndex: hashIndex[K]{to: uint32(ids)}}
+	if len(l) > 0 {
+		top.from = l[len(l)-1].to
+	}
+	if top.from == top.to {
+		return l
+	}
+	for len(l) > 0 && top.from-l[len(l)-1].from <= 4*(top.to-top.from) {
+		top.from, l = l[len(l)-1].from, l[:len(l)-1]
+	}
+	return append(slices.Clip(l), top)
+}
+
+func (l layers[K]) find(keyOf func(uint32) K, key K) (uint32, bool) {
+	for _, x := range slices.Backward(l) {
+		x.built.Do(func() { x.build(keyOf) })
+		if id, found := x.find(keyOf, key); found {
+			return id, true
+		}
+	}
+	return 0, false
+}
