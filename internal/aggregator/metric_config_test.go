@@ -60,7 +60,19 @@ func twoRegions() simcluster.Config {
 
 func TestAMetricConfigReachesTheFleetAndOutlastsRestartsAndARestore(t *testing.T) {
 	lengthy.Test(t)
-	simcluster.Run(t, twoRegions(), func(t *testing.T, c *simcluster.Cluster) {
+	checkMetricConfigs(t, twoRegions())
+}
+
+// On so quick a network, a collector's old and new words about itself reach its aggregators in the same millisecond.
+func TestTheFleetsListHasEachNewConfigOnAVeryQuickNetwork(t *testing.T) {
+	lengthy.Test(t)
+	config := twoRegions()
+	config.Network.RoundTrip = 200 * time.Microsecond
+	checkMetricConfigs(t, config)
+}
+
+func checkMetricConfigs(t *testing.T, config simcluster.Config) {
+	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 		var faulty atomic.Bool
 		startAll := func() (stop func()) {
 			var stops []func()

@@ -6,6 +6,7 @@
 package census
 
 import (
+	"cmp"
 	"sync"
 	"time"
 	"unique"
@@ -23,8 +24,14 @@ type Sighting struct {
 	Blind              int
 	// ExpiresMS is the end of its newest certificate, and ValidFromMS the start.
 	ExpiresMS, ValidFromMS int64
-	// ToldMS is when it last said what it is.
-	ToldMS int64
+	// ToldMS is when it last said what it is, and Edition is the place of that word among its others.
+	ToldMS  int64
+	Edition wire.Edition
+}
+
+// toldAfter reports whether s has a later word than another sighting. An older word may have come later, by a slower link.
+func (s *Sighting) toldAfter(other *Sighting) bool {
+	return cmp.Or(s.Edition.Compare(other.Edition), cmp.Compare(s.ToldMS, other.ToldMS)) > 0
 }
 
 // A Book is safe for concurrent use. The zero value is empty.
@@ -79,8 +86,14 @@ func (b *Book) Reported(collector uint32, now time.Time, window int64, blind int
 
 // Told notes what it says of itself.
 func (b *Book) Told(collector uint32, now time.Time, about wire.About) {
+	edition := about.Edition
+	about.Edition = wire.Edition{} // It would keep collectors that say the same from sharing one copy.
 	shared := unique.Make(about)
-	b.note(collector, now, func(e *entry) { e.about, e.ToldMS = shared, e.HeardMS })
+	b.note(collector, now, func(e *entry) {
+		if edition.Compare(e.Edition) >= 0 {
+			e.about, e.ToldMS, e.Edition = shared, e.HeardMS, edition
+		}
+	})
 }
 
 // A Page is a copy of a Book. Most collectors say the same things, so each About is in it once.

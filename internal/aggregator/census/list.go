@@ -44,8 +44,8 @@ func (r *Row) merge(s *Sighting, about *wire.About) {
 	if s.ValidFromMS > r.ValidFromMS {
 		r.ExpiresMS, r.ValidFromMS = s.ExpiresMS, s.ValidFromMS
 	}
-	if s.ToldMS > r.ToldMS {
-		r.about, r.ToldMS = about, s.ToldMS
+	if s.toldAfter(&r.Sighting) {
+		r.about, r.ToldMS, r.Edition = about, s.ToldMS, s.Edition
 	}
 }
 

@@ -1,12 +1,21 @@
 package uplink
 
-import "github.com/quorvet/quorvet/internal/model/wire"
+import (
+	"math/rand/v2"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
 
 // SetAbout says what the collector is, for the list of the fleet. It never blocks.
 func (u *Uplink) SetAbout(about wire.About) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.about == nil || *u.about != about {
+	if u.about == nil {
+		u.about = &wire.About{Edition: wire.Edition{Run: 1 + rand.Uint32N(1<<30)}}
+	}
+	about.Edition = u.about.Edition
+	if *u.about != about {
+		about.Edition.Number++
 		u.about = &about
 	}
 	if l := u.preferred(); l != nil {

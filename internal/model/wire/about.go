@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -41,6 +42,19 @@ type About struct {
 	Blind [MaxBlindReasons]BlindReason
 	// Kafka says that it reads samples from there.
 	Kafka bool
+	// Edition orders its Abouts, which reach different aggregators in any order.
+	Edition Edition
+}
+
+// An Edition numbers the Abouts of one run of a collector's process. The zero value has no place in any order.
+type Edition struct{ Run, Number uint32 }
+
+// Compare is positive if e is the later of the two, and negative if it is the earlier. It is 0 if the numbers cannot tell.
+func (e Edition) Compare(other Edition) int {
+	if e.Run != other.Run {
+		return 0
+	}
+	return cmp.Compare(e.Number, other.Number)
 }
 
 // BlindReason says why so many lines have no verdict.
@@ -60,10 +74,11 @@ func (a About) Frame() []byte {
 	for _, reason := range a.Blind {
 		body = fmt.Appendf(body, "\n%d\n%s", reason.Lines, tame(reason.Why, maxSentence))
 	}
+	body = append(body, '\n')
 	if a.Kafka {
-		body = append(body, "\n"+readsKafka...)
+		body = append(body, readsKafka...)
 	}
-	return Frame(KindAbout, body)
+	return Frame(KindAbout, fmt.Appendf(body, "\n%d\n%d", a.Edition.Run, a.Edition.Number))
 }
 
 // DecodeAbout takes any bytes, and returns bounded text that is safe to print. Later versions may append fields.
@@ -73,12 +88,16 @@ func DecodeAbout(body []byte) (a About) {
 		field, rest, _ = strings.Cut(rest, "\n")
 		return tame(field, most)
 	}
+	number := func() uint32 {
+		n, _ := strconv.ParseUint(next(maxWord), 10, 31) // What is no number counts as 0.
+		return uint32(n)
+	}
 	a.Version, a.Config, a.ConfigError = next(maxWord), next(maxWord), next(maxSentence)
 	for i := range a.Blind {
-		lines, _ := strconv.ParseUint(next(maxWord), 10, 31) // What is no number counts as 0.
-		a.Blind[i] = BlindReason{uint32(lines), next(maxSentence)}
+		a.Blind[i] = BlindReason{number(), next(maxSentence)}
 	}
 	a.Kafka = next(maxWord) == readsKafka
+	a.Edition = Edition{number(), number()}
 	return a
 }
 
