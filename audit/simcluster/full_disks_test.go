@@ -1,6 +1,7 @@
 package simcluster_test
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -62,7 +63,7 @@ func TestDisksThatFillTogetherPageAndThenHoldWindowsWithNoLoss(t *testing.T) {
 			t.Errorf("the windows were %d to %d, and are %d to %d", held.FirstWindow, held.LastWindow, now.FirstWindow, now.LastWindow)
 		}
 		edit := client.InventoryEdit{Put: []client.LinePut{{Line: "new"}}}
-		if _, err := operator.EditInventory(t.Context(), edit); err == nil || !strings.Contains(err.Error(), "disks are full") {
+		if _, err := operator.EditInventory(t.Context(), edit); !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "disks are full") {
 			t.Errorf("an edit gave %v", err)
 		}
 
@@ -102,5 +103,61 @@ func TestAShorterRetentionActsAtOnceOnFullDisks(t *testing.T) {
 			t.Fatalf("%d windows are kept", kept)
 		}
 		expectSets(t, c, status.FirstWindow, status.LastWindow, 1)
+	})
+}
+
+func TestAShorterRetentionFreesFullDisksBesideADeadCommittee(t *testing.T) {
+	lengthy.Test(t)
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Window: 2 * time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		collectors, operator := c.StartCollectors(simcluster.Faulty()), c.Operator()
+		for _, name := range committees(t, c)[0] {
+			collectors[name].Stop()
+		}
+		kept := func() int64 {
+			status := must.Get(operator.Status(t.Context()))
+			return status.LastWindow - status.FirstWindow + 1
+		}
+		must.Do(operator.Retain(t.Context(), client.Retention{Windows: 60}))
+		time.Sleep(3 * time.Minute)
+		setFree(c.Aggregators, 30*mib)
+		time.Sleep(time.Minute)
+		if kept() < 80 {
+			t.Fatalf("only %d windows wait for the committee, though no operator has acted", kept())
+		}
+		must.Do(operator.Retain(t.Context(), client.Retention{Windows: 40}))
+		if kept() != 40 {
+			t.Fatalf("%d windows are kept", kept())
+		}
+		setFree(c.Aggregators, simcluster.DiskBytes)
+		time.Sleep(time.Minute)
+		if status := must.Get(operator.Status(t.Context())); status.LastWindow < c.Schedule.LastClosed(time.Now())-3 {
+			t.Errorf("the cluster has not gone on: %+v", status)
+		}
+		if verified := must.Get(operator.Verify(t.Context(), client.VerifyOptions{})); len(verified.Problems) > 0 {
+			t.Errorf("%+v", verified)
+		}
+	})
+}
+
+// No address can be put meanwhile, though other commands are committed.
+func TestCollectorsTakeFullDisksForAnOutage(t *testing.T) {
+	lengthy.Test(t)
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Collectors: 3, PerLine: 3, Lines: 10, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		collectors := c.StartCollectors(simcluster.Faulty())
+		time.Sleep(25 * time.Second)
+		began := time.Now()
+		setFree(c.Aggregators, 30*mib)
+		for range 60 {
+			time.Sleep(time.Second)
+			must.Do(c.Operator().Retain(t.Context(), client.Retention{}))
+		}
+		setFree(c.Aggregators, simcluster.DiskBytes)
+		time.Sleep(25 * time.Second)
+		for name, collector := range collectors {
+			outage := collector.Outage()
+			if from, to := outage.From.Sub(began), outage.To.Sub(began); from < -c.Schedule.Window || from > 2*time.Second || to < time.Minute || to > 65*time.Second {
+				t.Errorf("%s knows of an outage from %v to %v", name, from, to)
+			}
+		}
 	})
 }

@@ -210,3 +210,36 @@ func recordedFaults(t *testing.T, c *simcluster.Cluster, window int64) int {
 	}
 	return found
 }
+
+// A hold restarts the horizon as an outage does, although the cluster keeps its leader.
+func TestACommitteeThatIsCutOffThroughFullOrStalledDisksLosesNoFault(t *testing.T) {
+	for name, hold := range map[string]func(a *simcluster.Aggregator, on bool){
+		"full": func(a *simcluster.Aggregator, on bool) {
+			a.SetFree(map[bool]int64{true: 30 * mib, false: simcluster.DiskBytes}[on])
+		},
+		"stalled": func(a *simcluster.Aggregator, on bool) { a.SetSyncTime(map[bool]time.Duration{true: time.Hour}[on]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Aggregators: 3, Lines: mergedLines, Window: 3 * time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				first, heal := cutOffACommittee(t, c)
+				leader := c.Leader()
+				for _, phase := range []struct {
+					on    bool
+					lasts time.Duration
+				}{{true, 6 * time.Minute}, {false, 90 * time.Second}} {
+					hold(c.Aggregators[(leader+1)%3], phase.on)
+					hold(c.Aggregators[(leader+2)%3], phase.on)
+					time.Sleep(phase.lasts)
+				}
+				last := c.Schedule.LastClosed(time.Now())
+				heal()
+				time.Sleep(2 * time.Minute)
+				for window := first; window <= last; window++ {
+					if found := recordedFaults(t, c, window); found != mergedLines {
+						t.Fatalf("%d of %d faults are recorded in window %d", found, mergedLines, window-first)
+					}
+				}
+			})
+		})
+	}
+}

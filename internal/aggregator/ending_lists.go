@@ -20,6 +20,10 @@ const (
 
 // commitWindows waits for room, as it would for disks that stall.
 func (s *Server) commitWindows(ctx context.Context, commands []state.Command) error {
+	if s.raftLog.Status().Full {
+		ended := s.windows.Proposing()
+		defer ended(false) // The commit itself tells of its progress, and so ends the stall.
+	}
 	for s.raftLog.Status().Full {
 		if err := clock.Sleep(ctx, pulse/4); err != nil {
 			return err

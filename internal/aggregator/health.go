@@ -77,7 +77,7 @@ func (s *node) quorumUptime() time.Duration {
 	if s.source.Status().Leader == 0 || !s.ready() {
 		return 0
 	}
-	return s.uptime.Extend(0)
+	return max(s.uptime.Extend(0), time.Nanosecond) // In a stall it keeps starting again, and 0 would say that there is no leader.
 }
 
 // keepTime feeds the clock and the uptime, and notes each member's level. Only voters' clocks

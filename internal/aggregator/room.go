@@ -2,11 +2,11 @@ package aggregator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/aggregator/admin"
 	"github.com/quorvet/quorvet/internal/aggregator/room"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -17,8 +17,6 @@ import (
 
 // remindEvery separates the log's warnings about a disk.
 const remindEvery = time.Hour
-
-var errNoRoom = errors.New("the voters' disks are full: make room on them, or shorten the retention with `quorvet admin retain`")
 
 // diskWatch has the latest outlook for this aggregator's disk.
 type diskWatch struct{ latest atomic.Pointer[room.Outlook] }
@@ -77,7 +75,7 @@ func (s *Server) makeRoom(leading context.Context) error {
 	for held := false; clock.Tick(leading, pulse) == nil; {
 		full := s.raftLog.Status().Full
 		if full && !held {
-			s.Logger.Error("deciding no more windows", "reason", errNoRoom)
+			s.Logger.Error("deciding no more windows", "reason", admin.ErrNoRoom)
 		}
 		held = full
 		// Open lists and incidents can keep old windows, so it tries once for each retention and each window.
@@ -92,6 +90,14 @@ func (s *Server) makeRoom(leading context.Context) error {
 		tried = head
 	}
 	return nil
+}
+
+// forgoIfFull takes the outcome of setting the retention. Giving up the wait for reports can lose faults, so only that act of an operator's does it.
+func (s *Server) forgoIfFull(ctx context.Context, retained []byte) (err error) {
+	if _, refusal := state.Outcome(retained); refusal == nil && s.raftLog.Status().Full {
+		_, err = s.commit(ctx, new(state.Forgo))
+	}
+	return err
 }
 
 // needsRoom reports whether a command is large, or comes without end.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/aggregator/admin"
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/raftlog"
@@ -17,12 +18,16 @@ type submission struct {
 	Command []byte
 	// NeedsRoom has it refused while the disks are full.
 	NeedsRoom bool
+	// FreesRoom has it take full effect at once, if they are.
+	FreesRoom bool
 }
 
 type receipt struct {
 	// NotLeader says that nothing was committed, or ever will be.
 	NotLeader bool
-	Outcome   []byte
+	// NoRoom says the same, and that the disks are full.
+	NoRoom  bool
+	Outcome []byte
 }
 
 // leaderWait is how long a submission waits for the cluster to have a leader.
@@ -38,11 +43,16 @@ func (s *Server) Submit(ctx context.Context, command state.Command) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
+	_, retains := command.(*state.Retain)
+	sub := submission{Command: encoded, NeedsRoom: needsRoom(command), FreesRoom: retains}
 	for began := time.Now(); time.Since(began) < leaderWait; {
 		if leader := s.raftLog.Status().Leader; leader != 0 {
-			got, err := submitCall.Call(ctx, s.mesh, leader, submission{Command: encoded, NeedsRoom: needsRoom(command)})
+			got, err := submitCall.Call(ctx, s.mesh, leader, sub)
 			if err != nil {
 				return nil, err
+			}
+			if got.NoRoom {
+				return nil, admin.ErrNoRoom
 			}
 			if !got.NotLeader {
 				if leader != s.id { // The leader has applied it to know its outcome.
@@ -67,11 +77,14 @@ func (s *Server) catchUp(ctx context.Context) {
 
 func (s *Server) submitted(ctx context.Context, sub submission) (receipt, error) {
 	if sub.NeedsRoom && s.raftLog.Status().Full {
-		return receipt{}, errNoRoom
+		return receipt{NoRoom: true}, nil
 	}
 	outcome, err := s.propose(ctx, sub.Command)
 	if errors.Is(err, raftlog.ErrNotLeader) {
 		return receipt{NotLeader: true}, nil
+	}
+	if err == nil && sub.FreesRoom {
+		err = s.forgoIfFull(ctx, outcome)
 	}
 	return receipt{Outcome: outcome}, err
 }
@@ -97,7 +110,7 @@ func (s *Server) commitAll(ctx context.Context, commands []state.Command) ([]byt
 func (s *Server) propose(ctx context.Context, first []byte, more ...[]byte) ([]byte, error) {
 	ended := s.windows.Proposing()
 	outcome, err := s.raftLog.Propose(ctx, first, more...)
-	ended(err)
+	ended(err == nil && !s.raftLog.Status().Full)
 	return outcome, err
 }
 

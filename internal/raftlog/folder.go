@@ -12,7 +12,7 @@ import (
 
 // formatVersion covers the data folder and backups, and what the machine keeps in them. Earlier versions are read as they
 // are. But a build that reads only those would drop fields of the state that it does not know, or miss its keys.
-const formatVersion = 9
+const formatVersion = 10
 
 // What a data folder holds.
 const (

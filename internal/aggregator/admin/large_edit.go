@@ -203,7 +203,7 @@ func (o *Planner) send(ctx context.Context, command state.Command) ([]byte, erro
 	for try := 1; ; try++ {
 		o.yield(ctx)
 		result, err := o.cluster.Submit(ctx, command)
-		if _, refused := errors.AsType[state.Refusal](err); err == nil || refused || try == tries || clock.Sleep(ctx, pause) != nil {
+		if _, refused := errors.AsType[state.Refusal](err); err == nil || refused || errors.Is(err, ErrNoRoom) || try == tries || clock.Sleep(ctx, pause) != nil {
 			return result, err
 		}
 	}

@@ -10,6 +10,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -28,6 +29,9 @@ const (
 	// learningPolls is how many polls a collector needs to learn a metric, with two to spare.
 	learningPolls = 22
 )
+
+// ErrNoRoom is what Submit gives for an edit or a change while most voters have only their reserves. Nothing was proposed.
+var ErrNoRoom = errors.New("the voters' disks are full: make room on them, or shorten the retention with `quorvet admin retain`")
 
 // Cluster is what a Planner needs of the aggregator that it runs in.
 type Cluster interface {

@@ -61,7 +61,7 @@ func outcome(err error) error {
 		return refuse(http.StatusBadRequest, "%v", err)
 	}
 	if err != nil && !isRefusal(err) {
-		return refuse(http.StatusGatewayTimeout, "the change may or may not have been committed: %v", err)
+		return unconfirmed(err)
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/admin"
 	"github.com/quorvet/quorvet/internal/model/state"
 )
 
@@ -24,6 +25,14 @@ func refuse(code int, format string, args ...any) *client.Error {
 }
 
 func unavailable(reason string) error { return refuse(http.StatusServiceUnavailable, "%s", reason) }
+
+// unconfirmed answers for a change that has failed, and not by a refusal of the state's.
+func unconfirmed(err error) *client.Error {
+	if errors.Is(err, admin.ErrNoRoom) {
+		return refuse(http.StatusServiceUnavailable, "%v", err)
+	}
+	return refuse(http.StatusGatewayTimeout, "the change may or may not have been committed: %v", err)
+}
 
 func isRefusal(err error) bool {
 	_, refused := errors.AsType[state.Refusal](err)
@@ -48,8 +57,8 @@ func (s *server) refusal(c *call, err error) *client.Error {
 	if c.Context().Err() == nil {
 		s.Logger.Warn("request failed", "route", c.Pattern, "error", err)
 	}
-	if c.changes() { // A 503 would invite the change to be sent again.
-		return refuse(http.StatusInternalServerError, "%v", err)
+	if c.changes() { // A 503 would say that nothing was changed.
+		return unconfirmed(err)
 	}
 	return refuse(http.StatusServiceUnavailable, "this aggregator cannot answer: %v", err)
 }

@@ -318,7 +318,7 @@ func (s *server) submit(c *call, command state.Command) ([]byte, error) {
 		err = s.Cluster.Barrier(ctx) // So that the answer, read here, shows the change.
 	}
 	if err != nil && !isRefusal(err) {
-		return nil, refuse(http.StatusGatewayTimeout, "the change may or may not have been committed: %v", err)
+		return nil, unconfirmed(err)
 	}
 	return result, err
 }

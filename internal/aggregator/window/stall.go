@@ -7,8 +7,9 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// While most voters' disks stall, the leader stays and so do the collectors' links. Yet no edit can be made, just as in
-// an outage. So the leader times its proposals, and its notes say when they have made no progress for an Outage.
+// While most voters' disks stall or are full, the leader stays and so do the collectors' links. Yet no window can be committed and no edit
+// made, just as in an outage. So the leader times its proposals, and its notes say when they have made no progress for an Outage.
+// Every aggregator passes that on to its collectors, and from wire.LongStall on it also starts its QuorumUptime again.
 
 // progress is safe for concurrent use.
 type progress struct {
@@ -30,8 +31,9 @@ type progress struct {
 	proved, applied wire.Complete
 }
 
-// Proposing must be told of each proposal to the log, and of its outcome.
-func (n *Node) Proposing() (ended func(error)) {
+// Proposing must be told of each proposal to the log, from when it begins to wait for anything. It has made progress
+// if it was committed while a window or an edit could have been.
+func (n *Node) Proposing() (ended func(progressed bool)) {
 	p, began, proposed := &n.progress, time.Now(), n.Clock.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -41,10 +43,11 @@ func (n *Node) Proposing() (ended func(error)) {
 	if p.committed.IsZero() {
 		p.committed = n.Clock.Now()
 	}
-	return func(err error) {
+	return func(progressed bool) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.waiting--; err == nil {
+		p.waiting--
+		if progressed {
 			p.took = time.Since(began)
 			untried := min(max(proposed.Sub(p.committed), 0), trialLead) // A stall may have begun just after the last commit.
 			n.proveLocked(proposed, max(untried+p.took, time.Since(p.stuckAt)))
@@ -83,6 +86,9 @@ func (n *Node) hearStall(from uint64, note note) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.told, p.toldAt = note.Stalled, time.Now()
+	if !note.Stalled.IsZero() && n.Clock.Now().Sub(note.Stalled) >= wire.LongStall {
+		n.Uptime.Interrupt()
+	}
 	if from == n.self {
 		return
 	}

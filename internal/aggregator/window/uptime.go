@@ -17,9 +17,11 @@ const Outage = 3 * time.Second
 type QuorumUptime struct {
 	mu          sync.Mutex
 	began, last time.Time
-	// clock, if set, is the cluster's. lastTime is what it showed at last, and jumped when it was last seen to jump.
-	clock            *clock.Clock
-	lastTime, jumped time.Time
+	// interrupted is when an outage was last seen that left the leader in place.
+	interrupted time.Time
+	// clock, if set, is the cluster's. lastTime is what it showed at last.
+	clock    *clock.Clock
+	lastTime time.Time
 }
 
 // Extend notes that there is a leader and reports are taken now, and that the uptime is at least so
@@ -43,15 +45,24 @@ func (u *QuorumUptime) Adopt(uptime time.Duration, expires time.Time) {
 	}
 }
 
+// Interrupt notes that there is a leader, but that it has long been unable to commit a window. That is an outage too,
+// whatever peers say that have yet to hear of it.
+func (u *QuorumUptime) Interrupt() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	now := time.Now()
+	u.began, u.interrupted = now, now
+}
+
 func (u *QuorumUptime) extend(now time.Time, atLeast time.Duration) time.Duration {
 	if u.clock != nil && u.clock.Known() {
 		shown := u.clock.Now()
 		if !u.lastTime.IsZero() && shown.Sub(u.lastTime)-now.Sub(u.last) > Outage {
-			u.began, u.jumped = now, now
+			u.began, u.interrupted = now, now
 		}
 		u.lastTime = shown
 	}
-	if now.Sub(u.jumped) < wire.Cutoff {
+	if now.Sub(u.interrupted) < wire.Cutoff {
 		atLeast = 0
 	}
 	if now.Sub(u.last) > Outage || now.Sub(u.began) < atLeast {

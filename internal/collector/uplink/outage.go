@@ -24,9 +24,7 @@ const (
 	longestFetch = 20 * time.Second
 	// quickFetch is for how long even a report that is about to be too late waits for it, as if the link had come that much later.
 	quickFetch = time.Second
-	// longStall is how old the last commit must be for a stall to count as an outage. A stranger's answers then pass no line that has been dead for 30 s.
-	longStall = 20 * time.Second
-	// shortLag is how far behind a close the addresses may be, if a report after an outage is not to wait. The reason is the same.
+	// shortLag is how far behind a close the addresses may be, if a report after an outage is not to wait. The reason is that of wire.LongStall.
 	shortLag = 30 * time.Second
 	// holdStep is how often a hold is looked at. The collector has that long to act on a new assignment.
 	holdStep = time.Second / 4
@@ -119,7 +117,7 @@ func (u *Uplink) onStalled(body []byte) {
 	}
 	committed := time.UnixMilli(ms)
 	switch {
-	case h.resumed.Sub(committed) >= longStall:
+	case h.resumed.Sub(committed) >= wire.LongStall:
 		h.ended = h.resumed
 	case u.hold == nil, committed.Sub(h.ended) >= addressDelay: // A short stall only prolongs an outage whose addresses have not had their time.
 		u.noteLagLocked()

@@ -95,6 +95,27 @@ func (c *change) keepOnlyAddenda() (failure error) {
 	return failure
 }
 
+// endAddenda has the addenda of the windows up to one take no more alerts.
+func (h *Head) endAddenda(through int64) {
+	ends := func(missed MissedWindow) bool { return missed.Addendum && missed.Window <= through }
+	h.Open = slices.DeleteFunc(slices.Clone(h.Open), func(window int64) bool {
+		missed, _ := h.FindMissed(window)
+		return ends(missed)
+	})
+	h.Missed = slices.DeleteFunc(slices.Clone(h.Missed), ends)
+	var shelves []Shelf
+	for _, shelf := range h.Shelves {
+		if ends(shelf.entry(shelf.From)) {
+			shelf.From = through + 1
+		}
+		if shelf.From <= shelf.Through {
+			shelves = append(shelves, shelf)
+		}
+	}
+	h.Shelves = shelves
+	h.advanceFinal()
+}
+
 // lateAlerts returns all that an open window has.
 func (h *Head) lateAlerts(r raftlog.Reader, window int64) (wire.AlertList, error) {
 	limit := h.Current.Inventory.Len()

@@ -20,8 +20,9 @@ type Kind uint16
 
 // KnownCommandLevel numbers the releases that added commands. Level 8 has the kinds from 2048 on, level 9 those from 2700
 // and a Track that mutes, level 10 those from 2900 and a Decide with an annex, and level 11 edits that name a line's former id or its labels' keys.
+// Level 12 has the kinds from 3100 on, and the terms of relays.
 // No command waits for a level: a build of another level can neither open a data folder nor join the log.
-const KnownCommandLevel = 11
+const KnownCommandLevel = 12
 
 // Command is one change to the state. Its exported fields are stored as JSON.
 type Command interface {

@@ -25,3 +25,20 @@ func (*Expire) apply(c *change) ([]byte, error) {
 	}
 	return nil, c.saveChain()
 }
+
+// Forgo is an Expire that first ends the addenda of the windows that are past the retention, and any Grace.
+// Beside a dead committee every window has an open addendum, so nothing else could make room on full disks.
+type Forgo struct{}
+
+// Kind implements Command.
+func (*Forgo) Kind() Kind { return 3100 }
+
+func (*Forgo) apply(c *change) ([]byte, error) {
+	h := c.head
+	if !h.HasExpired() {
+		return nil, nil
+	}
+	h.endAddenda(h.Latest - h.Retention)
+	h.Grace = Grace{}
+	return new(Expire).apply(c)
+}

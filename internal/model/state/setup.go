@@ -19,6 +19,7 @@ var setupCommands = []func() Command{
 	func() Command { return new(Revoke) },
 	func() Command { return new(Retain) },
 	func() Command { return new(Expire) },
+	func() Command { return new(Forgo) },
 	func() Command { return new(Accept) },
 	func() Command { return new(Evacuate) },
 	func() Command { return new(BeginMemberChange) },
