@@ -185,7 +185,7 @@ type InventoryResult struct {
 	// Epoch and FirstWindow are where lines are added, retired or given another place. Facts change at once.
 	Epoch       uint64 `json:"epoch,omitempty"`
 	FirstWindow int64  `json:"first_window,omitempty"`
-	// Unknown are the lines that KnownOnly passed over.
+	// Unknown are the lines that KnownOnly passed over, and those that a newer edit has retired.
 	Unknown Names `json:"unknown,omitzero"`
 	// Displaced are the lines that it leaves blind, since other lines were given their addresses later.
 	Displaced Names `json:"displaced,omitzero"`

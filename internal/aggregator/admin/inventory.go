@@ -28,6 +28,8 @@ type patch struct {
 	put                            iter.Seq2[putRow, error]
 	retire                         []string
 	knownOnly, dryRun, acceptRisks bool
+	// newer has the edits that it must go before, if it is a repeat.
+	newer state.Newer
 	// plan fills in the rest.
 	numbers putNumbers
 	keys    state.LineKeys
@@ -90,9 +92,17 @@ func (n *putNumbers) add(name string, number uint32) error {
 // Edit puts and retires lines, all or none. The rows take the place of the request's own.
 func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows Puts, mark state.Mark) (client.InventoryResult, error) {
 	head := o.store.Head()
+	newer, err := o.store.NewerThanFirstTry(ctx) // It has at least those of the head.
+	if err != nil {
+		return client.InventoryResult{}, err
+	}
 	p := newPatch(request, o.readAhead(ctx, head, rows))
+	p.newer = newer
 	lines, result, err := p.plan(head)
+	_, refused := errors.AsType[state.Refusal](err)
 	switch {
+	case refused:
+		return client.InventoryResult{}, err
 	case err != nil:
 		return client.InventoryResult{}, Invalid{err}
 	case request.DryRun || len(p.keys) == 0:
@@ -103,7 +113,7 @@ func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows P
 	describePatch(ctx, result)
 	lines.why.By = mark.By
 	keys, revision := p.keys, head.NextRevision()
-	p.keys, p.put = nil, nil
+	p.keys, p.put, p.newer = nil, nil, nil
 	var done state.Plan
 	switch {
 	case p.inSteps:
@@ -179,10 +189,14 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		var was topology.Place
 		id, issued := before.Lookup(row.Line)
 		known, former, stated := issued && before.Active(id), id, row.Address
+		if known {
+			p.newer.TrimPlace(&row)
+		}
+		named := aspectsOf(row)
 		switch {
-		case !known && p.knownOnly:
+		case !known && (p.knownOnly || p.newer.Retired(row.Line)):
 			addName(&result.Unknown, row.Line)
-			p.keys = p.keys.Add(row.Line, state.LineClaim{Sets: aspectsOf(row)})
+			p.keys = p.keys.AddPut(row, state.LineClaim{Sets: named}, false)
 			continue
 		case known && cmp.Or(row.Region, row.Node, row.Port) == nil: // It stays where it is, wherever that is.
 		case issued:
@@ -199,18 +213,15 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		if row.Stamp != 0 {
 			stamps.Set(id, row.Stamp)
 		}
-		claim := state.WholeLine
-		switch {
-		case known:
+		claim := state.Carrying(named)
+		if known {
 			relabelled := row.Labels != nil && live.Differs(id, facts.Patch{Labels: row.Labels})
-			claim = state.LineClaim{Sets: aspectsOf(row), Firm: when(placed, state.PlaceAspect) | when(relabelled, state.LabelsAspect)}
-		case issued:
-			claim = state.Carrying(aspectsOf(row))
+			claim = state.LineClaim{Sets: named, Firm: when(placed, state.PlaceAspect) | when(relabelled, state.LabelsAspect)}
 		}
-		p.keys = p.keys.Add(row.Line, claim)
-		if issued {
-			p.keys = p.keys.AddLabels(row.Line, row.Labels)
+		if err := p.newer.Permits(row.Line, claim.Firm); err != nil {
+			return lines, result, err
 		}
+		p.keys = p.keys.AddPut(row, claim, !p.knownOnly)
 		differs := live.Differs(id, row.Patch)
 		edit := facts.Edit{Line: id, Patch: row.Patch}
 		if issued && !known {
@@ -235,7 +246,10 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		if _, known := before.Lookup(name); !known {
 			return lines, result, fmt.Errorf("retire %d: there is no line %.200q", i+1, name)
 		}
-		p.keys = p.keys.Add(name, state.Carrying(0))
+		p.keys = p.keys.AddRetirement(name)
+		if p.newer.Listed(name) {
+			continue
+		}
 		if id, active, twice := editor().Retire(name); active && twice == nil {
 			retirements.Add(facts.Retiring(id))
 		}

@@ -29,6 +29,8 @@ func planFacts(head *state.Head, next *topology.Inventory) (p factsPlan, _ error
 			if before.Active(line) {
 				edits.Add(facts.Retiring(line))
 			}
+		} else if former, returns := returnsFrom(before, next, line); returns {
+			edits.Add(known.ReturnTo(listed, line, former))
 		} else if patch, differs := known.PatchTo(listed, line); differs {
 			edits.Add(facts.Edit{Line: line, Patch: patch})
 			if head.Current.Inventory.Active(line) {
@@ -41,6 +43,14 @@ func planFacts(head *state.Head, next *topology.Inventory) (p factsPlan, _ error
 	p.after, p.risks, err = tryFacts(head, p.edits)
 	p.risks = append(p.risks, labelRisk(head, p.edits)...)
 	return p, err
+}
+
+// returnsFrom returns the id with which a line of the next inventory was retired, if it was.
+func returnsFrom(before, next *topology.Inventory, line uint32) (former uint32, returns bool) {
+	if before.Active(line) {
+		return 0, false
+	}
+	return before.Lookup(next.Name(line))
 }
 
 // labelsLevel is the command level of 0.5.0. Earlier releases ignored a file's further columns, so those may be private.

@@ -78,5 +78,19 @@ func (e Edit) withClaimOf(former uint32, was row) Edit {
 	return e
 }
 
+// ReturnTo returns the edit that brings a line back from its former id, with just the facts that it has in another table.
+// Like any line that Returns, it gets back its claim to its address, and makes no fresh one.
+func (t *Table) ReturnTo(other *Table, line, former uint32) Edit {
+	patch, _ := t.PatchTo(other, line)
+	now := other.row(line)
+	patch.Address, patch.Since, patch.PingLimit = new(now.address), now.since, new(now.limit)
+	for _, old := range t.row(former).shelved() {
+		if other.label(now, old.Name) == "" {
+			patch.Labels = append(patch.Labels, Label{Name: old.Name})
+		}
+	}
+	return Edit{Line: line, Patch: patch, Returns: &former}
+}
+
 // Retiring returns the edit that retires a line, and keeps its facts for its return.
 func Retiring(line uint32) Edit { return Edit{Line: line, Retire: true, Shelve: true} }

@@ -46,7 +46,7 @@ const (
 
 // LineKeys has lineKeySize bytes for each line of an edit: two sets of Aspects in the first, and then the hash of its name.
 // The hash is long because a repeat would leave out the change of a line that shared it with a newer edit's.
-// A line's key may be followed by keys with no aspects, one for each of its labels that the edit sets.
+// A line's key may be followed by keys with no aspects, one for each of its labels and other parts that the edit sets.
 type LineKeys []byte
 
 const lineKeySize = 8
@@ -67,10 +67,7 @@ type LineClaim struct {
 	Firm Aspects
 }
 
-// WholeLine is the claim of an edit that adds a new line. That sets even what its put leaves out.
-var WholeLine = LineClaim{Sets: AllAspects, Firm: AllAspects}
-
-// Carrying returns the claim of an edit that retires a line or brings it back. The line keeps all that the edit does not name.
+// Carrying returns the claim of an edit that adds a line, retires it or brings it back. The line keeps all that the edit does not name.
 func Carrying(named Aspects) LineClaim { return LineClaim{Sets: named | PlaceAspect, Firm: AllAspects} }
 
 func (c LineClaim) concerns() Aspects { return c.Sets | c.Firm }
@@ -83,26 +80,11 @@ func (k LineKeys) Add(name string, claim LineClaim) LineKeys {
 	return binary.LittleEndian.AppendUint64(k, uint64(hashLine(name))<<8|uint64(claim.Firm<<4|claim.Sets))
 }
 
-// AddLabels follows a line's Add. An older edit can then leave out just those labels, and need not start again.
-// A long list of keys gets no more of them, since they would make a large put several times larger.
-func (k LineKeys) AddLabels(line string, labels []facts.Label) LineKeys {
-	const longList = 64 << 10
-	if len(k) > longList {
-		return k
-	}
-	for _, label := range labels {
-		k = k.Add(labelKey(line, label.Name), LineClaim{})
-	}
-	return k
-}
-
-func labelKey(line, label string) string { return line + "\x00" + label }
-
 // A keyedLine is one line of LineKeys.
 type keyedLine struct {
 	hash lineHash
 	LineClaim
-	labels LineKeys
+	parts LineKeys
 }
 
 func (k LineKeys) first() lineHash { return lineHash(binary.LittleEndian.Uint64(k) >> 8) }
@@ -191,7 +173,7 @@ const someLabels = AllAspects + 1
 
 func (n newerEdits) addLabels(line keyedLine) {
 	n[line.hash] |= someLabels
-	for key := range slices.Chunk(line.labels, lineKeySize) {
+	for key := range slices.Chunk(line.parts, lineKeySize) {
 		n[key.first()] = LabelsAspect
 	}
 }
@@ -215,7 +197,7 @@ func (g *guarded) order(r raftlog.Reader, claims Claims, through uint64) (newerE
 		unread = claims.meeting(r, edit[8:], func(other keyedLine) bool {
 			own := claims.of(other.hash)
 			both := own.concerns() & other.concerns()
-			if yields && both&LabelsAspect != 0 && len(other.labels) > 0 && own.Firm != AllAspects {
+			if yields && both&LabelsAspect != 0 && len(other.parts) > 0 && own.Firm != AllAspects {
 				newer.addLabels(other)
 				both &^= LabelsAspect
 			}
@@ -259,7 +241,7 @@ func (n newerEdits) trim(line string, patch *facts.Patch) {
 		patch.Labels = nil
 	}
 	if set&someLabels != 0 {
-		patch.Labels = slices.DeleteFunc(patch.Labels, func(l facts.Label) bool { return n[hashLine(labelKey(line, l.Name))] != 0 })
+		patch.Labels = slices.DeleteFunc(patch.Labels, func(l facts.Label) bool { return n[hashLine(partKey(line, l.Name))] != 0 })
 	}
 }
 

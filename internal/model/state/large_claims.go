@@ -44,6 +44,10 @@ func (c claimChunks) encode() LineKeys {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, c.First), c.Count)
 }
 
+func decodeClaimChunks(stored LineKeys) claimChunks {
+	return claimChunks{binary.BigEndian.Uint64(stored), binary.BigEndian.Uint32(stored[8:])}
+}
+
 // chunkOf returns which of so many chunks has a key.
 func chunkOf(key uint64, chunks uint32) uint32 {
 	chunk, _ := bits.Mul64(key&^0xff, uint64(chunks))
@@ -59,7 +63,7 @@ func (k Claims) cut(chunk, chunks uint32) (before, rest Claims) {
 func (k Claims) appendTo(keys []byte) []byte {
 	keys = slices.Grow(keys, lineKeySize*len(k))
 	for _, key := range k {
-		if byte(key) != 0 { // A label's own key means nothing away from its line's.
+		if byte(key) != 0 { // A part's own key means nothing away from its line's.
 			keys = binary.LittleEndian.AppendUint64(keys, key)
 		}
 	}
@@ -72,19 +76,41 @@ func (k Claims) meeting(r raftlog.Reader, stored LineKeys, visit func(keyedLine)
 		stored.all(visit)
 		return nil
 	}
-	chunks := claimChunks{binary.BigEndian.Uint64(stored), binary.BigEndian.Uint32(stored[8:])}
+	chunks := decodeClaimChunks(stored)
 	for len(k) > 0 {
 		chunk := chunkOf(k[0], chunks.Count)
-		item, err := r.Item(streamClaims, chunks.First+uint64(chunk))
-		if err != nil {
+		if err := chunks.visit(r, chunk, visit); err != nil {
 			return err
 		}
-		if len(item) == 0 || item[0] != claimsFormat { // Nobody can say which edit goes first.
-			return ErrOvertaken
-		}
-		LineKeys(item[1:]).all(visit)
 		_, k = k.cut(chunk+1, chunks.Count)
 	}
+	return nil
+}
+
+// eachStoredLine visits all of a stored edit's keys.
+func eachStoredLine(r raftlog.Reader, stored LineKeys, visit func(keyedLine) bool) error {
+	if len(stored) != claimChunksSize {
+		stored.all(visit)
+		return nil
+	}
+	chunks := decodeClaimChunks(stored)
+	for chunk := range chunks.Count {
+		if err := chunks.visit(r, chunk, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c claimChunks) visit(r raftlog.Reader, chunk uint32, visit func(keyedLine) bool) error {
+	item, err := r.Item(streamClaims, c.First+uint64(chunk))
+	if err != nil {
+		return err
+	}
+	if len(item) == 0 || item[0] != claimsFormat { // Nobody can say which edit goes first.
+		return ErrOvertaken
+	}
+	LineKeys(item[1:]).all(visit)
 	return nil
 }
 

@@ -96,11 +96,11 @@ func TestALargeEditsClaimsAreKeptWhileAnyRequestCanPrecedeThemAndNoLonger(t *tes
 	}
 	now := func() context.Context { return state.WithPosition(t.Context(), r.Position()) }
 	touch := func(ctx context.Context, line string) error {
-		return submit(state.WithEdited(ctx, state.LineKeys{}.Add(line, state.WholeLine)), new(state.Touch))
+		return submit(state.WithEdited(ctx, state.LineKeys{}.Add(line, state.Carrying(state.AllAspects))), new(state.Touch))
 	}
 	var keys state.LineKeys
 	for i := range lines {
-		keys = keys.Add(fmt.Sprint("line-", i), state.WholeLine)
+		keys = keys.Add(fmt.Sprint("line-", i), state.Carrying(state.AllAspects))
 	}
 	before, size := r.Position(), r.Size()
 	must.Do(submit(now(), &state.BeginEdit{ID: 1, Latest: r.Head().Newest().Number}))
@@ -114,7 +114,7 @@ func TestALargeEditsClaimsAreKeptWhileAnyRequestCanPrecedeThemAndNoLonger(t *tes
 	must.Do(submit(now(), swap))
 	for i := 0; i < lines+1000; i += 997 {
 		var claims state.LineKeys
-		_, err := r.OrderLargeEdit(state.WithPosition(t.Context(), before), claims.Add(fmt.Sprint("line-", i), state.WholeLine).Sorted(), r.Position())
+		_, err := r.OrderLargeEdit(state.WithPosition(t.Context(), before), claims.Add(fmt.Sprint("line-", i), state.Carrying(state.AllAspects)).Sorted(), r.Position())
 		if errors.Is(err, state.ErrOvertaken) != (i < lines) {
 			t.Fatalf("an older edit of line %d gives %v", i, err)
 		}

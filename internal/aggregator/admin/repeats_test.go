@@ -1,0 +1,138 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// drawEdit puts or retires some of six lines. Its values end in a tag.
+func drawEdit(random *rand.Rand, tag int, retires bool) client.InventoryEdit {
+	edit := client.InventoryEdit{AcceptRisks: true}
+	maybe := func(value string) *string {
+		if random.IntN(3) == 0 {
+			return &value
+		}
+		return nil
+	}
+	for _, i := range random.Perm(6)[:1+random.IntN(4)] {
+		put := client.LinePut{Line: fmt.Sprint("line-", i), Node: maybe(fmt.Sprint("n", tag)), Port: maybe(fmt.Sprint("p", tag)), Address: maybe(fmt.Sprintf("192.0.%d.%d", tag, 1+i))}
+		for _, name := range []string{"cable", "duct"} {
+			if value := maybe(fmt.Sprint(name, tag)); value != nil {
+				put.Labels = map[string]string{name: *value}
+			}
+		}
+		if retires && random.IntN(4) == 0 {
+			edit.Retire = append(edit.Retire, put.Line)
+		} else {
+			edit.Put = append(edit.Put, put)
+		}
+	}
+	return edit
+}
+
+func placesAndFacts(head *state.Head) map[string]string {
+	lines, all := head.Newest().Inventory, map[string]string{}
+	for i := range 6 {
+		if line, issued := lines.Lookup(fmt.Sprint("line-", i)); issued && lines.Active(line) {
+			known := head.Facts.Of(line)
+			all[lines.Name(line)] = fmt.Sprint(lines.Place(line), known.Address, known.Labels)
+		}
+	}
+	return all
+}
+
+func TestARepeatEndsAsIfItHadComeBeforeEveryNewerEdit(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(150) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		older, repeated, inTurn := drawEdit(random, 1, true), newDesk(t, 14, 7), newDesk(t, 14, 7)
+		repeated.cluster = guardedDesk{repeated}
+		must.Get(inTurn.Patch(t.Context(), older, state.Mark{}))
+		first := repeated.store.Position()
+		must.Do(repeated.putAt(repeated.now(), client.LinePut{Line: "line-9"}))
+		for tag := range 1 + random.IntN(3) {
+			newer := drawEdit(random, 2+tag, true)
+			must.Get(inTurn.Patch(t.Context(), newer, state.Mark{}))
+			must.Get(repeated.Patch(repeated.now(), newer, state.Mark{}))
+		}
+		must.Get(repeated.Patch(state.WithFirstTry(repeated.now(), first), older, state.Mark{}))
+		if got, want := placesAndFacts(repeated.store.Head()), placesAndFacts(inTurn.store.Head()); !maps.Equal(got, want) {
+			t.Fatalf("seed %d:\n got %v\nwant %v", seed, got, want)
+		}
+	}
+}
+
+func TestARepeatOfALargePutUndoesNoNewerPlaceOrRetirement(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	large := make([]client.LinePut, stepLines)
+	for i := range large {
+		large[i] = client.LinePut{Line: fmt.Sprint("line-", i), Port: new(fmt.Sprint("large-", i/32)), Labels: map[string]string{"cable": "large"}}
+	}
+	d := meddledDesk(t, func(*desk, int) error { return nil })
+	first, newer := d.store.Position(), client.LinePut{Line: "line-1", Port: new("small"), Labels: map[string]string{"cable": "small"}}
+	must.Do(d.putAt(d.now(), client.LinePut{Line: "line-0"}))
+	must.Get(d.Patch(d.now(), client.InventoryEdit{Put: []client.LinePut{newer}, Retire: []string{"line-2"}}, state.Mark{}))
+	result := must.Get(d.Patch(state.WithFirstTry(d.now(), first), client.InventoryEdit{Put: large, AcceptRisks: true}, state.Mark{}))
+	if wrong := d.differing(append([]client.LinePut{newer}, large[2:]...)); len(wrong) != 1 || wrong[0] != "line-2" || result.Unknown.Count != 1 {
+		t.Errorf("these lines differ: %v, and these were passed over: %v", wrong, result.Unknown)
+	}
+	_, err := d.Patch(state.WithFirstTry(d.now(), first), client.InventoryEdit{Put: []client.LinePut{{Line: "line-5", Port: new("older")}}}, state.Mark{})
+	if _, refused := errors.AsType[state.Refusal](err); !refused || len(d.differing(large[5:6])) > 0 {
+		t.Errorf("an edit that is older than the large one gave %v", err)
+	}
+}
+
+// Lines share and take each other's addresses. Some are then left out of a whole file, and the old file is applied again.
+func TestALineReturnsInTheSameWayByPutAndByApply(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		byPut, byApply, rows := newDesk(t, 14, 7), newDesk(t, 14, 7), make([]client.LinePut, 280)
+		for i := range rows {
+			rows[i] = client.LinePut{Line: fmt.Sprint("line-", i), Address: new("")}
+		}
+		for range 6 {
+			var puts []client.LinePut
+			for _, i := range random.Perm(6)[:1+random.IntN(2)] {
+				rows[i].Address = new(fmt.Sprint("192.0.2.", 1+random.IntN(3)))
+				puts = append(puts, rows[i])
+			}
+			must.Do(errors.Join(byPut.putAt(t.Context(), puts...), byApply.putAt(t.Context(), puts...)))
+		}
+		apply := func(rows []client.LinePut) {
+			file := []byte("line,address\n")
+			for _, row := range rows {
+				file = fmt.Appendf(file, "%s,%s\n", row.Line, *row.Address)
+			}
+			must.Do(byApply.change(client.ChangeRequest{Lines: file, AcceptRisks: true}))
+		}
+		leaving := rows[:1+random.IntN(3)]
+		edit := client.InventoryEdit{AcceptRisks: true}
+		for _, row := range leaving {
+			edit.Retire = append(edit.Retire, row.Line)
+		}
+		must.Get(byPut.Patch(t.Context(), edit, state.Mark{}))
+		must.Do(byPut.putAt(t.Context(), leaving...))
+		apply(rows[len(leaving):])
+		apply(rows)
+		for _, row := range rows[:6] {
+			probed := func(d *desk) any {
+				line, _ := d.store.Head().Newest().Inventory.Lookup(row.Line)
+				_, displaced := d.store.Head().Facts.TakenBy(line)
+				return fmt.Sprint(d.store.Head().Facts.Target(line).Address, " displaced: ", displaced)
+			}
+			if got, want := probed(byApply), probed(byPut); got != want {
+				t.Fatalf("seed %d: %s has %v, and after a put %v", seed, row.Line, got, want)
+			}
+		}
+	}
+}
