@@ -74,7 +74,7 @@ func printLacks(backup raftlog.Contents) {
 }
 
 type savedBackup struct {
-	raftlog.Contents
+	state.Backup
 	size int64
 	// older is where the file that it replaced is kept, if anywhere.
 	older string
@@ -95,10 +95,10 @@ func (c backupCommand) save(ctx context.Context, cluster *client.Client) (saved 
 			return fmt.Errorf("%w: %w", errCutShort, err)
 		}
 		if err == nil {
-			saved.Contents, err = inspect(draft.Name())
+			saved.Backup, err = inspect(draft.Name())
 		}
 		if err = cmp.Or(err, draft.Sync()); err == nil {
-			saved.older, err = c.keepOlder(saved.Contents)
+			saved.older, err = c.keepOlder(saved.Backup)
 		}
 		return err
 	})
@@ -109,7 +109,7 @@ func (c backupCommand) save(ctx context.Context, cluster *client.Client) (saved 
 }
 
 // keepOlder moves the file that is about to be replaced aside, unless it is no backup or the new one has all that it does.
-func (c backupCommand) keepOlder(fresh raftlog.Contents) (string, error) {
+func (c backupCommand) keepOlder(fresh state.Backup) (string, error) {
 	before, err := inspect(c.File)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, raftlog.ErrNotBackup) || err == nil && fresh.Includes(before) {
 		return "", nil
@@ -121,13 +121,13 @@ func (c backupCommand) keepOlder(fresh raftlog.Contents) (string, error) {
 	return name, nil
 }
 
-func inspect(path string) (raftlog.Contents, error) {
+func inspect(path string) (state.Backup, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return raftlog.Contents{}, err
+		return state.Backup{}, err
 	}
 	defer file.Close()
-	contents, err := raftlog.Inspect(file)
+	contents, err := state.InspectBackup(file)
 	if err != nil {
 		return contents, fmt.Errorf("check the backup: %w", err)
 	}

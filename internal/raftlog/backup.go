@@ -56,19 +56,28 @@ type Contents struct {
 	// Gaps and Keys are what it was written without.
 	Gaps []Gap
 	Keys []LostKeys
+	// Values has the machine's keys that Inspect was asked for.
+	Values map[string][]byte
 }
 
-// Inspect checks that a backup is as it was written.
-func Inspect(backup io.Reader) (Contents, error) {
+// Inspect checks that a backup is as it was written, and reads some of the machine's keys from it.
+func Inspect(backup io.Reader, keys ...string) (Contents, error) {
 	image, err := openImage(bufio.NewReader(backup), "")
 	if err != nil {
 		return Contents{}, err
 	}
-	err = image.each(func([]byte) error { return nil })
+	image.Values = map[string][]byte{}
+	note := func(key, value []byte) bool {
+		if key[0] == spaceKeys && slices.Contains(keys, string(key[1:])) {
+			image.Values[string(key[1:])] = slices.Clone(value)
+		}
+		return true
+	}
+	err = image.each(func(records []byte) error { return eachRecord(records, note) })
 	return image.Contents, err
 }
 
-// Includes reports whether a backup has all that another does, but for what has expired in between.
+// Includes reports whether a backup has all that another does, but for what the machine has deleted in between.
 func (c Contents) Includes(other Contents) bool {
 	head, theirs := c.header.Head, other.header.Head
 	reached := head.Origin.Stamp // of the backup that its cluster was restored from
