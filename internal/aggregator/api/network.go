@@ -19,7 +19,7 @@ type lastSurvey struct {
 	network  *glance.Area
 	window   int64
 	late     int
-	silences []incident.Silence
+	silences *incident.SilenceIndex
 }
 
 // networkCursor keeps to one window, in which the order is fixed.
@@ -103,7 +103,7 @@ func (s *server) survey(window int64) (*glance.Area, error) {
 	last := &s.surveyed
 	last.Lock()
 	defer last.Unlock()
-	silences, err := s.Store.Silences()
+	silences, err := s.Store.SilencesInForce(s.Cluster.Now())
 	if err != nil {
 		return nil, err
 	}
@@ -111,9 +111,7 @@ func (s *server) survey(window int64) (*glance.Area, error) {
 	if err != nil && !errors.Is(err, state.ErrLost) {
 		return nil, err
 	}
-	silences = incident.InForce(silences, s.Cluster.Now())
-	if last.network != nil && last.window == window && last.late == count &&
-		slices.EqualFunc(silences, last.silences, incident.SameLines) {
+	if last.network != nil && last.window == window && last.late == count && last.silences == silences {
 		return last.network, nil
 	}
 	record, err := s.Store.Record(window)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -9,19 +10,22 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
 )
 
 func (s *server) silences(c *call) (any, error) {
-	all, err := s.Store.Silences()
-	if err != nil {
-		return nil, err
+	now, past, all := s.Cluster.Now(), c.flag("past"), c.flag("all")
+	before, limit := c.number("cursor", maxNumber), c.limit()
+	if c.invalid != nil {
+		return nil, c.invalid
 	}
-	if now, past := s.Cluster.Now(), c.flag("past"); past || !c.flag("all") {
-		all = slices.DeleteFunc(all, func(silence incident.Silence) bool { return silence.Over(now) != past })
-	}
-	return pageDown(c, all, func(silence incident.Silence) int64 { return int64(silence.ID) }, s.publicSilence)
+	wanted := func(over bool) bool { return over == past || all && !past }
+	var items []client.Silence
+	err := s.Store.ListSilences(uint64(before), now, wanted, func(silence incident.Silence) bool {
+		items = append(items, s.publicSilence(silence))
+		return len(items) <= limit && c.Context().Err() == nil
+	})
+	return page(items, limit, func(last client.Silence) int64 { return int64(last.ID) }), cmp.Or(err, c.Context().Err())
 }
 
 func (s *server) publicSilence(silence incident.Silence) client.Silence {
@@ -58,7 +62,13 @@ func (s *server) addSilence(c *call) (any, error) {
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
+	if s.Store.LacksRoomFor(silence) {
+		return nil, refuse(http.StatusConflict, "the silences that are not over may list %d lines in all: lift some, or use a place or a label", state.MostListed)
+	}
 	add := state.AddSilence{Silence: silence, StatedFrom: request.From.UTC(), StatedUntil: request.Until.UTC(), Key: c.key()}
+	if earlier := s.Store.Repeated(&add); earlier != nil {
+		return s.publicSilence(*earlier), nil
+	}
 	var command state.Command = &add
 	if !silence.Plain() {
 		command = &state.AddPlannedSilence{AddSilence: add}
@@ -81,7 +91,7 @@ func (s *server) requestedSilence(c *call, request client.SilenceRequest) incide
 	if request.Seconds > 0 {
 		silence.Until = silence.From.Add(time.Duration(request.Seconds) * time.Second)
 	}
-	switch {
+	switch head := s.Store.Head(); {
 	case c.invalid != nil:
 	case request.Everything == (request.Place != client.Place{} || silence.PicksLines()):
 		c.reject("name a place, a label or lines to silence, or else set everything")
@@ -93,7 +103,7 @@ func (s *server) requestedSilence(c *call, request client.SilenceRequest) incide
 		c.reject("a silence must lie within the years 0 to 9999, in UTC")
 	case silence.Reason == "":
 		c.reject("a silence needs a reason")
-	case !holdsLine(s.Store.Head(), &silence):
+	case !silence.HoldsAny(head.Current.Inventory, head.Facts): // A misspelt place or label would silence nothing.
 		c.reject("no line of the inventory is in %.200q", strings.TrimSpace(silence.Place.String()+" "+request.Label))
 	}
 	return silence
@@ -126,19 +136,8 @@ func (s *server) requestedPlan(c *call, request client.SilenceRequest) incident.
 		ids[n] = id
 	}
 	slices.Sort(ids)
-	plan.Listed.Set = lineset.SetOf(slices.Compact(ids)...)
+	plan.Listed = incident.ListOf(slices.Compact(ids)...)
 	return plan
-}
-
-// holdsLine guards against a misspelt place or label, which would silence nothing.
-func holdsLine(head *state.Head, silence *incident.Silence) bool {
-	lines, labels := head.Current.Inventory, head.Facts.Scanning()
-	for id := range uint32(lines.Len()) {
-		if lines.Active(id) && silence.HoldsLine(lines, labels, id) {
-			return true
-		}
-	}
-	return false
 }
 
 func (s *server) liftSilence(c *call) (any, error) {
@@ -156,14 +155,12 @@ func (s *server) liftSilence(c *call) (any, error) {
 }
 
 func (s *server) silence(id uint64) (any, error) {
-	all, err := s.Store.Silences()
-	if err != nil {
+	silence, err := s.Store.Silence(id)
+	switch {
+	case err != nil:
 		return nil, err
+	case silence == nil:
+		return nil, refuse(http.StatusNotFound, "there is no silence %d", id)
 	}
-	for _, silence := range all {
-		if silence.ID == id {
-			return s.publicSilence(silence), nil
-		}
-	}
-	return nil, refuse(http.StatusNotFound, "there is no silence %d", id)
+	return s.publicSilence(*silence), nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -24,7 +23,7 @@ type Area struct {
 }
 
 // Survey returns the network in a window, given its own inventory and its late alerts.
-func Survey(inventory *topology.Inventory, record *wire.Record, late []wire.Alert, silences []incident.Silence, labels *facts.Table) *Area {
+func Survey(inventory *topology.Inventory, record *wire.Record, late []wire.Alert, silences *incident.SilenceIndex, labels *facts.Table) *Area {
 	network, ports := layOut(inventory)
 	port := func(line uint32) *Area { return &ports[inventory.PlaceIndex(line)] }
 	for _, alert := range record.Alerts {
@@ -40,19 +39,7 @@ func Survey(inventory *topology.Inventory, record *wire.Record, late []wire.Aler
 		port(alert.Line).Faulty++
 		port(alert.Line).Blind--
 	}
-	var places []incident.Place
-	var picked lineset.Set
-	for _, s := range silences {
-		if s.ByLine() {
-			picked = picked.Union(s.PickedLines(inventory, labels))
-		} else {
-			places = append(places, s.Place)
-		}
-	}
-	for line := range picked.All() {
-		port(line).Silenced++
-	}
-	network.silence(places, 0)
+	silences.CountByPlace(inventory, labels, func(place uint32, lines int) { ports[place].Silenced += lines })
 	network.sum(record.AllBlind)
 	return network
 }
@@ -85,26 +72,6 @@ func layOut(inventory *topology.Inventory) (network *Area, ports []Area) {
 		node.parts = append(node.parts, &ports[len(ports)-1])
 	}
 	return network, ports
-}
-
-// silence marks the ports that some places cover. The area is so many levels below the network, and the places all reach into it.
-func (a *Area) silence(places []incident.Place, depth int) {
-	if len(places) == 0 {
-		return
-	}
-	if len(a.parts) == 0 {
-		a.Silenced = a.Lines
-	}
-	var reaching []incident.Place
-	for _, part := range a.parts {
-		reaching = reaching[:0]
-		for _, p := range places {
-			if name := [...]string{p.Region, p.Node, p.Port}[depth]; name == "" || name == part.Name {
-				reaching = append(reaching, p)
-			}
-		}
-		part.silence(reaching, depth+1)
-	}
 }
 
 // sum counts upward from the ports.

@@ -69,7 +69,7 @@ func TestASurveyAgreesWithACountOfEveryLine(t *testing.T) {
 			}
 		}
 		got := map[string][4]int{}
-		if flatten(glance.Survey(inventory, record, late, silences, nil), "", got); !maps.Equal(got, want) {
+		if flatten(glance.Survey(inventory, record, late, incident.IndexSilences(silences), nil), "", got); !maps.Equal(got, want) {
 			t.Fatalf("seed %d:\n%v, want\n%v", seed, got, want)
 		}
 	}
@@ -88,11 +88,11 @@ func BenchmarkSurvey(b *testing.B) {
 		}
 		b.Run(fmt.Sprintf("%d%% faulty", 100/every), func(b *testing.B) {
 			for b.Loop() {
-				glance.Survey(inventory, record, nil, silences, nil)
+				glance.Survey(inventory, record, nil, incident.IndexSilences(silences), nil)
 			}
 		})
 	}
-	network := glance.Survey(inventory, new(wire.Record), nil, silences, nil)
+	network := glance.Survey(inventory, new(wire.Record), nil, incident.IndexSilences(silences), nil)
 	b.Run("a region's nodes", func(b *testing.B) {
 		for b.Loop() {
 			network.Part("region-0").Parts()

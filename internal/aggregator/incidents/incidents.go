@@ -113,6 +113,7 @@ type pass struct {
 	waits     map[string]wait  // by region
 	policy    string           // the text of the Tracker's rules
 	heard     heard
+	silences  silences
 	repairs   repairs
 	damaged   bool // it has waited in vain for a sound voter to take over
 }
@@ -250,8 +251,8 @@ func (p *pass) read(window int64) (w incident.Window, err error) {
 		w.Undecided, err = p.Store.OnlyUndecided(window)
 	}
 	if err == nil {
-		w.Silences, err = p.Store.Silences()
-		w.Silences, w.Labels = incident.InForce(w.Silences, p.schedule.End(window)), p.Store.Head().Facts
+		w.Labels = p.Store.Head().Facts
+		w.Silences, err = p.silencesOf(window)
 	}
 	for _, lost := range p.Store.Head().Lost {
 		if lost.Through < window {
@@ -288,7 +289,7 @@ func (p *pass) step(ctx context.Context, window int64) error {
 			p.Logger.Warn("cannot tell whether lines were repaired in an outage", "window", last, "error", err)
 		}
 	}
-	if _, err := p.heed(); err != nil {
+	if err := p.heed(); err != nil {
 		return err
 	}
 	p.finishSurvey()

@@ -51,11 +51,10 @@ func (p *pass) stepLate(ctx context.Context, head *state.Head) (stepped bool, er
 		if len(news.Alerts) > fewAlerts {
 			err = cmp.Or(err, p.yield(ctx))
 		}
-		silences, silencesErr := p.Store.Silences()
-		if err = p.withoutDamaged(ctx, cmp.Or(err, silencesErr)); err != nil {
+		silences, silencesErr := p.silencesOf(news.Window)
+		if err = p.withoutDamaged(ctx, cmp.Or(err, silencesErr, p.heed())); err != nil {
 			return false, err
 		}
-		silences = incident.InForce(silences, p.schedule.End(news.Window))
 		changes, seq = append(changes, p.tracker.Late(news.Window, missed, news.Alerts, silences...)...), news.Seq
 	}
 	if seq == p.lateSeq {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
@@ -196,7 +195,7 @@ func TestANewLeaderInAWaveOfRebootsPagesOnlyForTheCutInIt(t *testing.T) {
 				s.Play(8)
 				s.Must(t, &state.AddSilence{Silence: incident.Silence{
 					From: now, Until: now.Add(time.Hour), Created: incident.Stamp{At: now},
-					Plan: incident.Plan{UpTo: 5 * time.Minute, Listed: incident.ListedLines{Set: lineset.SetOf(wave...)}},
+					Plan: incident.Plan{UpTo: 5 * time.Minute, Listed: incident.ListOf(wave...)},
 				}})
 				s.Play(8, wave...)
 				s.Play(back)

@@ -22,11 +22,11 @@ func TestAReportOfLinesThatHaveAllMovedTakesLittleMoreThanItsRows(t *testing.T) 
 	now, q := editor.Build(), Query{From: schedule.Start(first), To: schedule.Start(first + 10), By: ByLine}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	counted := newTally(q, schedule, was, now, nil, nil)
+	counted := newTally(q, schedule, was, now, new(silences))
 	for id := range uint32(lines) {
 		counted.put(id, now.PlaceIndex(id), counted.start(first+5))
 	}
-	counted.finish()
+	must.Do(counted.finish(t.Context().Err))
 	rows := counted.report(q).Len()
 	runtime.ReadMemStats(&after)
 	if each := int(after.TotalAlloc-before.TotalAlloc) / rows; rows != 2*lines || each > 48 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -32,8 +33,8 @@ type Query struct {
 
 func (q Query) period() span { return span{q.From.UnixMilli(), q.To.UnixMilli()} }
 
-// ErrTooLong refuses a period whose sums would overflow. For 20 million lines that is 14 years.
-var ErrTooLong = errors.New("the period is too long for so many lines")
+// ErrTooLong refuses a period whose sums would overflow, which for 20 million lines is 14 years, or whose silences are too much to hold.
+var ErrTooLong = errors.New("the period is too long")
 
 // Count makes a report of the lines that were in the inventory at some time of a period.
 // If no window of the period is kept, those are the lines of the next one that is.
@@ -53,17 +54,17 @@ func (l Ledger) Count(ctx context.Context, q Query) (*Report, error) {
 
 func (l Ledger) tally(ctx context.Context, head *state.Head, q Query) (*tally, error) {
 	if q.period().length() > math.MaxInt64/int64(head.Current.Inventory.Len()+1) {
-		return nil, ErrTooLong
+		return nil, fmt.Errorf("%w for so many lines", ErrTooLong)
 	}
 	next, epoch, err := startAt(l.Store, head, head.Schedule.At(q.From))
 	if err != nil {
 		return nil, err
 	}
-	silences, err := l.silences(head, q.From)
+	silences, err := l.silences(ctx, head, q)
 	if err != nil {
 		return nil, err
 	}
-	t := newTally(q, head.Schedule, epoch.Inventory, head.Current.Inventory, silences, head.Facts)
+	t := newTally(q, head.Schedule, epoch.Inventory, head.Current.Inventory, silences)
 	t.dark.add(span{t.period.from, t.start(next)})
 	source := chapters{l, &writer{store: l.Store, chapter: chapter{from: next, to: next}, epoch: epoch}}
 	for end := min(head.Last, head.Schedule.At(q.To.Add(-time.Millisecond))) + 1; next < end; {
@@ -76,19 +77,7 @@ func (l Ledger) tally(ctx context.Context, head *state.Head, q Query) (*tally, e
 		}
 	}
 	t.dark.add(span{t.start(head.Last + 1), t.period.to})
-	t.finish()
-	return t, nil
-}
-
-// silences leaves out their time in windows that have expired, since some silences of those are gone.
-func (l Ledger) silences(head *state.Head, from time.Time) ([]incident.Silence, error) {
-	silences, err := l.Store.SilencesSince(from)
-	for i, s := range silences {
-		if oldest := head.Schedule.Start(head.Oldest); s.Created.At.Before(oldest) {
-			silences[i].Created.At = oldest // No time of it counts from before then.
-		}
-	}
-	return silences, err
+	return t, t.finish(func() error { return l.Yield(ctx) })
 }
 
 // chapters gives a report those that are stored, and writes the others.

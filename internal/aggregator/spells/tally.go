@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/topology"
@@ -30,10 +29,9 @@ type tally struct {
 	period   span
 	schedule wire.Schedule
 	names    *topology.Inventory // has every line and place of the period
-	silences silenceIndex
-	picked   []pickedSilence
+	silences *silences
 	// ofNamed has what silencedLine has returned of late.
-	ofNamed map[lineAt]timeline
+	ofNamed map[pickedAt]timeline
 	// partBits is the logarithm of the length of a part of the period.
 	partBits int
 	// dark is when no line was seen to be healthy, so far.
@@ -93,19 +91,16 @@ type pastStay struct {
 }
 
 // newTally starts with the lines of the period's first window.
-func newTally(q Query, schedule wire.Schedule, first, names *topology.Inventory, silences []incident.Silence, labels *facts.Table) *tally {
+func newTally(q Query, schedule wire.Schedule, first, names *topology.Inventory, silences *silences) *tally {
 	t := &tally{
 		period: q.period(), schedule: schedule, names: names, only: q.Within.Line, lines: make([]line, names.Len()),
 		queues: make([][]spell, names.Len()/neighbours+1), retired: map[string]uint32{}, placeOf: placeColumn{now: names},
 		places: make([]site, 0, names.PlaceCount()),
 	}
-	t.ofNamed, t.partBits = map[lineAt]timeline{}, bits.Len64(uint64(t.period.length()/64))
-	t.silences, t.picked = indexSilences(silences, t.period, names, labels)
+	t.ofNamed, t.partBits = map[pickedAt]timeline{}, bits.Len64(uint64(t.period.length()/64))
+	t.silences = silences
 	for at := range uint32(names.PlaceCount()) {
-		silenced := t.silences.of(t.name(at, ""))
-		if at > 0 && slices.Equal(silenced, t.places[at-1].silenced) { // A node's ports can mostly share one.
-			silenced = t.places[at-1].silenced
-		}
+		silenced := silences.ofPlace(t.name(at, ""))
 		t.places = append(t.places, site{silenced: silenced, silencedIn: t.partsOf(silenced...), wanted: q.Within.Holds(t.name(at, q.Within.Line))})
 	}
 	for id := range uint32(names.Len()) {
@@ -114,9 +109,7 @@ func newTally(q Query, schedule wire.Schedule, first, names *topology.Inventory,
 			t.placeOf.set(id, first.PlaceIndex(id))
 			t.follow(id)
 		}
-	}
-	for _, s := range t.picked {
-		for id := range s.lines.All() {
+		if silences.picks.Of(id) != 0 {
 			t.lines[id] |= named
 		}
 	}
@@ -363,8 +356,8 @@ func (t *tally) account(id, place uint32, times Times) {
 	}
 }
 
-// finish counts the last spells, and ends every stay.
-func (t *tally) finish() {
+// finish counts the last spells, and ends every stay. It calls pause now and then, and gives up if that fails.
+func (t *tally) finish(pause func() error) error {
 	for _, queue := range append(t.queues, t.storm) {
 		t.countSpells(queue)
 	}
@@ -377,6 +370,11 @@ func (t *tally) finish() {
 	var silenced timeline
 	whole := usual
 	for id := range uint32(len(t.lines)) {
+		if id%neighbours == 0 {
+			if err := pause(); err != nil {
+				return err
+			}
+		}
 		if !t.plain(id) {
 			if t.lines[id].is(counted) {
 				t.countStay(id, t.period.to)
@@ -397,4 +395,5 @@ func (t *tally) finish() {
 		t.rows.bequeath(t.heirs[i][0], t.heirs[i][1])
 	}
 	*t = tally{names: t.names, places: t.places, rows: t.rows} // The rest need not last while the rows are sorted and written.
+	return nil
 }

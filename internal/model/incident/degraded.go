@@ -147,7 +147,7 @@ func (t *Tracker) isBrieflySilenced(at site) bool {
 		_, began := s.at(t.schedule.End(run.first))
 		spares := time.Duration(t.window-run.first)*t.schedule.Window < s.UpTo && (s.Lifted == nil || t.now.Before(s.Lifted.At))
 		outside := func(line uint32) bool { return !s.HoldsLine(t.topology.Inventory, t.labels, line) }
-		return began && spares && len(lines.Where(outside)) == 0
+		return began && spares && (len(lines) == 0 || !outside(lines.First())) && len(lines.Where(outside)) == 0
 	})
 }
 

@@ -101,7 +101,7 @@ func TestACutAndSilencedWorkPageOnceThroughADayOfEdits(t *testing.T) {
 		for _, i := range s.saved {
 			if i.pages > 0 {
 				work := []incident.Silence{{ID: 1, Place: s.silences[0].Place}}
-				got = append(got, fmt.Sprint(i.Scope, " ", i.pages, " ", incident.Cover(work, incident.LinesOf(i.cohorts), s.epoch.Inventory, nil).By))
+				got = append(got, fmt.Sprint(i.Scope, " ", i.pages, " ", incident.IndexSilences(work).Cover(incident.LinesOf(i.cohorts), s.epoch.Inventory, nil).By))
 			}
 		}
 		if want := []string{"node north/olt-0 1 0", "node north/olt-1 1 1"}; !slices.Equal(got, want) {

@@ -84,16 +84,18 @@ func (t *Tracker) hold(c Cohort, briefs []Silence) {
 	if t.window-c.Onset > young {
 		t.overdue.Include(c.Lines)
 	}
+	var excusing, sparing []Silence
 	for _, s := range briefs {
 		if _, began := s.at(t.schedule.End(c.Onset)); !began || downFor > t.youngFor(s) {
 			continue
 		}
-		covered := c.Lines.Where(func(line uint32) bool { return s.HoldsLine(t.topology.Inventory, t.labels, line) })
-		t.overdue.Exclude(covered)
+		excusing = append(excusing, s)
 		if downFor < s.UpTo && (s.Lifted == nil || t.now.Before(s.Lifted.At)) {
-			t.spared.Include(covered)
+			sparing = append(sparing, s)
 		}
 	}
+	t.overdue.Exclude(t.heldBy(excusing, c.Lines))
+	t.spared.Include(t.heldBy(sparing, c.Lines))
 }
 
 // notePassedOver runs once a window's faults have been placed.

@@ -17,6 +17,8 @@ const (
 	grace = time.Minute
 	// longestPause is for how many windows after their silence lines may stay blind, if their collectors say that they work.
 	longestPause = 60
+	// SilenceMemory is for how many windows after it Lapses a silence can bear on the incidents.
+	SilenceMemory = longestPause + 2*Memory
 )
 
 // MuteMark is an incident's new Muted.
@@ -27,20 +29,23 @@ type MuteMark struct {
 
 // muting is what a Tracker has been told of silences.
 type muting struct {
-	begun     []Silence // those that have begun by the clock, even if they are over
-	inForce   []Silence
-	briefs    []Silence           // all that have an UpTo
-	inventory *topology.Inventory // the present one, by which operators name places
-	marks     []MuteMark          // yet to be saved
+	begun   []Silence // those that have begun by the clock, even if they are over
+	inForce *SilenceIndex
+	// These index begun once they are needed: by their ends, and as they were in force in one window.
+	byEnd, ofSource *SilenceIndex
+	source          int64
+	briefs          []Silence           // all that have an UpTo
+	inventory       *topology.Inventory // the present one, by which operators name places
+	marks           []MuteMark          // yet to be saved
 }
 
-// Heed takes all silences, the time and the inventory as they are now. Call it before each Step and Late,
-// and whenever a silence begins or is lifted. A Tracker that is never told mutes nothing.
+// Heed takes the silences, the time and the inventory as they are now. Call it whenever one of them, or those in force, have changed.
+// It needs no silence that lapsed SilenceMemory windows before that of the next Step or Late. A Tracker that is never told mutes nothing.
 func (t *Tracker) Heed(silences []Silence, now time.Time, inventory *topology.Inventory) {
 	m, inForce := &t.muting, InForce(silences, now)
-	same := inventory == m.inventory && slices.EqualFunc(inForce, m.inForce, func(a, b Silence) bool { return a.ID == b.ID })
-	m.inForce, m.inventory = inForce, inventory
-	m.begun, m.briefs = nil, nil
+	same := m.inForce != nil && inventory == m.inventory && slices.EqualFunc(inForce, m.inForce.silences, func(a, b Silence) bool { return a.ID == b.ID })
+	m.inForce, m.inventory = IndexSilences(inForce), inventory
+	m.begun, m.briefs, m.byEnd, m.ofSource = nil, nil, nil, nil
 	for _, s := range silences {
 		if s.UpTo > 0 {
 			m.briefs = append(m.briefs, s)
@@ -77,14 +82,14 @@ func (t *Tracker) mark(c *tracked, muted Mute) {
 
 // cover says whether some silences hold all of an incident's lines or, if it has none, all that it had.
 // An outage of the cluster never has any, so no work on the network excuses it.
-func (t *Tracker) cover(c *tracked, inForce []Silence) Mute {
+func (t *Tracker) cover(c *tracked, inForce *SilenceIndex) Mute {
 	switch {
-	case len(inForce) == 0 || t.muting.inventory == nil:
+	case inForce.Len() == 0 || t.muting.inventory == nil:
 		return Mute{}
 	case c.Lines == 0:
-		return Cover(inForce, c.ever, t.muting.inventory, t.labels)
+		return inForce.Cover(c.ever, t.muting.inventory, t.labels)
 	}
-	return Cover(inForce, LinesOf(c.cohorts), t.muting.inventory, t.labels)
+	return inForce.Cover(LinesOf(c.cohorts), t.muting.inventory, t.labels)
 }
 
 func (t *Tracker) muteCovered() {
@@ -99,9 +104,17 @@ func (t *Tracker) muteCovered() {
 func (t *Tracker) muteOpened(c *tracked) {
 	muted := t.cover(c, t.muting.inForce)
 	if muted.By == 0 {
-		muted = t.cover(c, InForce(t.muting.begun, t.schedule.End(t.source)))
+		muted = t.cover(c, t.inForceAtSource())
 	}
 	t.mark(c, muted)
+}
+
+func (t *Tracker) inForceAtSource() *SilenceIndex {
+	m := &t.muting
+	if m.ofSource == nil || m.source != t.source {
+		m.ofSource, m.source = IndexSilences(InForce(m.begun, t.schedule.End(t.source))), t.source
+	}
+	return m.ofSource
 }
 
 // awaitsRelease reports whether an incident is muted, and has lines that no silence in force holds.
@@ -254,12 +267,12 @@ func (t *Tracker) excuses(parts []part) (excuses []excuse) {
 		return nil
 	}
 	oldest, wait := t.schedule.End(parts[0].Onset-1), min(recent, int64((grace+t.schedule.Window-1)/t.schedule.Window))
-	silences := slices.DeleteFunc(slices.Clone(t.muting.begun), func(s Silence) bool {
-		_, until := s.Span()
-		return until.Before(oldest)
-	})
+	if t.muting.byEnd == nil {
+		t.muting.byEnd = lastToEnd(t.muting.begun)
+	}
+	silences := t.muting.byEnd.finder(t.muting.inventory, t.labels)
 	for _, p := range parts {
-		for _, held := range heldUntil(silences, p.Lines, t.muting.inventory, t.labels) {
+		for _, held := range silences.heldUntil(p.Lines, oldest) {
 			e := excuse{part: p.with(held.lines), due: p.Onset}
 			if held.by != nil {
 				_, until := held.by.Span()

@@ -74,7 +74,7 @@ func (t *Tracker) severityOwed(lines lineset.Set, silences []Silence) Severity {
 			unticketed = unticketed.Without(c.ever)
 		}
 	}
-	unsilenced := func(line uint32) bool { return !t.topology.under(silences, t.labels, line) }
+	unsilenced := t.unsilencedBy(silences)
 	g := side{Tracker: t, kind: Fault}.grouping(nil)
 	g.sure, g.leftover = all, true
 	clusters, _ := g.clusters([]part{{nil, Cohort{t.source, unpaged.Where(unsilenced)}}}, nil)

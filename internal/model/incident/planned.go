@@ -7,6 +7,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/topology"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // Plan is what a silence for planned work may have besides a place and a time. The zero value has none of it.
@@ -24,55 +25,89 @@ type Plan struct {
 func (p Plan) Plain() bool { return !p.PicksLines() && p.Every == 0 && p.UpTo == 0 }
 
 // PicksLines reports whether the plan leaves out some lines of its place.
-func (p Plan) PicksLines() bool { return p.Label.Name != "" || p.Listed.Set != nil }
+func (p Plan) PicksLines() bool { return p.Label.Name != "" || p.Listed.Len() > 0 }
 
-// Picks reports whether a line is among those that it leaves in.
-func (p Plan) Picks(labels *facts.Table, line uint32) bool {
-	return (p.Listed.Set == nil || p.Listed.Has(line)) && (p.Label.Name == "" || hasLabel(labels, line, p.Label))
+// ListedLines stay packed, since thousands of silences may each list thousands.
+type ListedLines struct{ *lineset.Frozen }
+
+// ListOf returns the list of some ascending lines.
+func ListOf(lines ...uint32) ListedLines {
+	return ListedLines{must.Get(lineset.Freeze(lineset.Append(nil, lines), topology.MaxLines))}
 }
-
-// ListedLines are stored packed, since a list may have a million.
-type ListedLines struct{ lineset.Set }
 
 // MarshalText implements encoding.TextMarshaler.
 func (l ListedLines) MarshalText() ([]byte, error) {
-	return base64.StdEncoding.AppendEncode(nil, l.Append(nil)), nil
+	return base64.StdEncoding.AppendEncode(nil, l.Encoded()), nil
 }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (l *ListedLines) UnmarshalText(text []byte) error {
 	packed, err := base64.StdEncoding.AppendDecode(nil, text)
 	if err == nil {
-		l.Set, _, err = lineset.DecodeSet(packed, topology.MaxLines)
+		l.Frozen, err = lineset.Freeze(packed, topology.MaxLines)
 	}
 	return err
 }
 
-// HoldsLine reports whether a silence is one for a line.
+// HoldsLine reports whether a silence is one for a line. To ask that of many silences, use a SilenceIndex.
 func (s *Silence) HoldsLine(inventory *topology.Inventory, labels *facts.Table, line uint32) bool {
-	at := inventory.Place(line)
-	place := Place{Region: at.Region, Node: at.Node, Port: at.Port}
-	if s.Place.Line != "" {
-		place.Line = inventory.Name(line)
+	return (s.Listed.Len() == 0 || s.Listed.Has(line)) && s.admits(inventory, labels, line)
+}
+
+// admits is HoldsLine, but for the list.
+func (s *Silence) admits(inventory *topology.Inventory, labels *facts.Table, line uint32) bool {
+	if s.Place != (Place{}) {
+		at := inventory.Place(line)
+		place := Place{Region: at.Region, Node: at.Node, Port: at.Port}
+		if s.Place.Line != "" {
+			place.Line = inventory.Name(line)
+		}
+		if !s.Place.Holds(place) {
+			return false
+		}
 	}
-	return s.Place.Holds(place) && s.Picks(labels, line)
+	return s.Label.Name == "" || hasLabel(labels, line, s.Label)
 }
 
 // ByLine reports whether the lines of one port may differ under a silence.
 func (s *Silence) ByLine() bool { return s.Place.Line != "" || s.PicksLines() }
 
-// PickedLines returns the lines of the inventory that a silence holds. It reads them all, unless the silence names some.
-func (s *Silence) PickedLines(inventory *topology.Inventory, labels *facts.Table) lineset.Set {
-	lines := s.Listed.Set
-	if line, known := inventory.Lookup(s.Place.Line); known && s.Place.Line != "" {
-		lines = lineset.SetOf(line)
-	} else if lines == nil && s.Place.Line == "" {
-		lines = lineset.Select(inventory.Len(), all)
-	}
+// HoldsAny reports whether a silence holds a line that is in the inventory. It starts from the lines that the silence names, if any.
+func (s *Silence) HoldsAny(inventory *topology.Inventory, labels *facts.Table) bool {
 	labels = labels.Scanning()
-	return lines.Where(func(line uint32) bool {
-		return int(line) < inventory.Len() && inventory.Active(line) && s.Picks(labels, line) && s.HoldsLine(inventory, labels, line)
-	})
+	holds := func(line uint32) bool {
+		return int(line) < inventory.Len() && inventory.Active(line) && s.HoldsLine(inventory, labels, line)
+	}
+	if s.Place.Line != "" {
+		line, known := inventory.Lookup(s.Place.Line)
+		return known && holds(line)
+	}
+	candidates := s.Listed.All
+	if s.Listed.Len() == 0 {
+		candidates = s.linesOfPlace(inventory)
+	}
+	for line := range candidates {
+		if holds(line) {
+			return true
+		}
+	}
+	return false
+}
+
+// linesOfPlace yields the lines of a silence's place. A place is judged once for all its lines that are neighbours.
+func (s *Silence) linesOfPlace(inventory *topology.Inventory) func(yield func(uint32) bool) {
+	return func(yield func(uint32) bool) {
+		last, within := ^uint32(0), false
+		for line, place := range inventory.PlaceIndexes {
+			if place != last {
+				at := inventory.PlaceAt(place)
+				last, within = place, s.Place.Holds(Place{Region: at.Region, Node: at.Node, Port: at.Port})
+			}
+			if within && !yield(line) {
+				return
+			}
+		}
+	}
 }
 
 // never is later than any time that a silence may state.
@@ -97,7 +132,7 @@ func (s Silence) turn(at time.Time) Silence {
 	if s.Lifted != nil && s.Lifted.At.Before(at) {
 		at = s.Lifted.At
 	}
-	if at.After(s.From) {
+	for at.Sub(s.From) >= s.Every { // A Duration holds 292 years at most, so a start long ago takes several steps.
 		later := at.Sub(s.From).Truncate(s.Every)
 		s.From, s.Until = s.From.Add(later), s.Until.Add(later)
 	}
@@ -137,14 +172,31 @@ func (s Silence) Next(now time.Time) Silence {
 	return turn
 }
 
-// NextStart returns when a silence next begins after some moment. It is no later than that moment if it never does.
-func (s Silence) NextStart(now time.Time) time.Time {
-	turn := s.turn(now)
-	from, _ := turn.Span()
-	if s.Every > 0 && s.Lifted == nil && !from.After(now) {
-		return turn.From.Add(s.Every)
+// Lapses returns the time after which a silence bears on no line: a brief one still spares those that went down at its very end.
+func (s *Silence) Lapses() time.Time {
+	end := s.End()
+	if s.Lifted != nil && s.Lifted.At.Before(end) {
+		end = s.Lifted.At
 	}
-	return from
+	return end.Add(s.UpTo)
+}
+
+// Steady returns the period around some moment in which none of some silences begins or ends.
+func Steady(silences []Silence, at time.Time) (from, until time.Time) {
+	until = never
+	for _, s := range silences {
+		turn := s.turn(at)
+		begins, ends := turn.Span()
+		for _, change := range [...]time.Time{begins, ends, turn.From.Add(s.Every)} {
+			switch {
+			case change.After(at) && change.Before(until):
+				until = change
+			case !change.After(at) && change.After(from):
+				from = change
+			}
+		}
+	}
+	return from, until
 }
 
 // SameLines reports whether two silences hold the same lines.

@@ -118,7 +118,7 @@ func (s *scene) heard() (scopes []string) {
 func TestAFirmwareWavePagesNobodyAndACutDuringItDoes(t *testing.T) {
 	lengthy.Test(t)
 	wave, cut := every(4, 1, 5*node), span(port, port)
-	model, listed := facts.Label{Name: "model", Value: "F1"}, incident.ListedLines{Set: lineset.SetOf(wave...)}
+	model, listed := facts.Label{Name: "model", Value: "F1"}, incident.ListOf(wave...)
 	for name, c := range map[string]struct {
 		plan  incident.Plan
 		after int // the windows that the cut takes to page

@@ -2,10 +2,11 @@ package incident
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"sort"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/topology"
 )
@@ -54,57 +55,25 @@ func InForce(silences []Silence, at time.Time) (held []Silence) {
 			held = append(held, turn)
 		}
 	}
-	slices.SortStableFunc(held, func(a, b Silence) int {
+	return sortedBy(held, func(a, b *Silence) int {
 		first, _ := a.Span()
 		second, _ := b.Span()
 		return first.Compare(second)
 	})
-	return held
 }
 
-// silencedLines returns the lines that some silences hold, or nil if there are no silences.
-func (t wiring) silencedLines(silences []Silence, labels *facts.Table) lineset.Bitmap {
+// unsilencedBy returns a test for the lines that none of some silences holds.
+func (t *Tracker) unsilencedBy(silences []Silence) func(line uint32) bool {
+	f := IndexSilences(silences).finder(t.topology.Inventory, t.labels)
+	return func(line uint32) bool { return !f.holds(line) }
+}
+
+// heldBy returns those of some lines that any of some silences holds.
+func (t *Tracker) heldBy(silences []Silence, lines lineset.Set) lineset.Set {
 	if len(silences) == 0 {
 		return nil
 	}
-	lines := lineset.NewBitmap(t.Len())
-	byPlace := slices.DeleteFunc(slices.Clone(silences), func(s Silence) bool { return s.ByLine() })
-	// Lines with the same narrowest site have the same place.
-	held, last, silenced := map[site]bool{}, site{}, false
-	for line := range uint32(t.Len()) {
-		if s := t.holding(line); s != last {
-			known := false
-			if silenced, known = held[s]; !known {
-				silenced = t.under(byPlace, nil, line)
-				held[s] = silenced
-			}
-			last = s
-		}
-		if silenced {
-			lines.Add(line)
-		}
-	}
-	for _, s := range silences {
-		if s.ByLine() {
-			lines.Include(s.PickedLines(t.Inventory, labels))
-		}
-	}
-	return lines
-}
-
-// under reports whether some silences hold a line.
-func (t wiring) under(silences []Silence, labels *facts.Table, line uint32) bool {
-	return firstFor(silences, t.Inventory, labels, line) >= 0
-}
-
-// firstFor returns the position of the first of some silences that holds a line, or -1.
-func firstFor(silences []Silence, inventory *topology.Inventory, labels *facts.Table, line uint32) int {
-	for n := range silences {
-		if silences[n].HoldsLine(inventory, labels, line) {
-			return n
-		}
-	}
-	return -1
+	return lines.Where(IndexSilences(silences).finder(t.topology.Inventory, t.labels).holds)
 }
 
 // resilence looks again only at the lines that are new, or have moved, since an earlier inventory. Every window can have its own.
@@ -112,8 +81,13 @@ func (t *Tracker) resilence(before *topology.Inventory) {
 	d := topology.Compare(before, t.topology.Inventory)
 	t.silenced = append(t.silenced, make(lineset.Bitmap, max(0, len(t.held)-len(t.silenced)))...)
 	t.silenced.Exclude(lineset.SetOf(d.LinesRewired...))
-	for _, line := range slices.Concat(d.LinesAdded, d.LinesRewired) {
-		if t.topology.under(t.silences, t.labels, line) {
+	changed := slices.Concat(d.LinesAdded, d.LinesRewired)
+	if len(changed) == 0 {
+		return
+	}
+	unsilenced := t.unsilencedBy(t.silences)
+	for _, line := range changed {
+		if !unsilenced(line) {
 			t.silenced.Add(line)
 		}
 	}
@@ -125,55 +99,59 @@ type Mute struct {
 	Since time.Time `json:"since"` // when it did, or when the incident came under it later
 }
 
-// Cover says whether silences that are InForce together cover some lines, wherever the inventory has those.
-func Cover(inForce []Silence, lines lineset.Set, inventory *topology.Inventory, labels *facts.Table) Mute {
-	needed := -1
-	var covered *topology.Place // A storm's lines come place by place.
-	for line := range lines.All() {
-		at := inventory.Place(line)
-		if covered != nil && *covered == at {
-			continue
-		}
-		first := firstFor(inForce, inventory, labels, line)
-		if first < 0 {
-			return Mute{}
-		}
-		if needed = max(needed, first); !inForce[first].ByLine() {
-			covered = new(at)
-		}
-	}
-	if needed < 0 {
-		return Mute{}
-	}
-	since, _ := inForce[needed].Span()
-	return Mute{By: inForce[needed].ID, Since: since}
-}
-
 // heldLines is some lines, and the last of their silences to end, if they have any.
 type heldLines struct {
 	by    *Silence
 	lines lineset.Set
 }
 
-// heldUntil sorts some lines by the last of their silences to end.
-func heldUntil(silences []Silence, lines lineset.Set, inventory *topology.Inventory, labels *facts.Table) []heldLines {
-	silences = slices.SortedStableFunc(slices.Values(silences), func(a, b Silence) int {
+// lastToEnd indexes some silences so that the first to hold a line is the last to end.
+func lastToEnd(silences []Silence) *SilenceIndex {
+	return IndexSilences(sortedBy(silences, func(a, b *Silence) int {
 		_, first := a.Span()
 		_, second := b.Span()
 		return second.Compare(first)
+	}))
+}
+
+// sortedBy is a stable sort that moves each silence once, since they are large.
+func sortedBy(silences []Silence, compare func(a, b *Silence) int) []Silence {
+	order := make([]int, len(silences))
+	for n := range order {
+		order[n] = n
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Or(compare(&silences[a], &silences[b]), a-b) })
+	sorted := slices.Grow([]Silence(nil), len(silences))
+	for _, n := range order {
+		sorted = append(sorted, silences[n])
+	}
+	return sorted
+}
+
+// heldUntil sorts some lines by the last of their silences to end, in an index of lastToEnd. It disregards those that ended before some time.
+func (f *finder) heldUntil(lines lineset.Set, oldest time.Time) (held []heldLines) {
+	recent := sort.Search(f.Len(), func(n int) bool {
+		_, until := f.silences[n].Span()
+		return until.Before(oldest)
 	})
-	held := make([]heldLines, len(silences)+1)
-	for n := range silences {
-		held[n+1].by = &silences[n]
-	}
-	byLine := slices.ContainsFunc(silences, func(s Silence) bool { return s.ByLine() })
-	var known topology.Place // A storm's lines come place by place.
-	var group *heldLines
+	const none = -1
+	groups := map[int]*lineset.Set{}
 	for line := range lines.All() {
-		if at := inventory.Place(line); group == nil || byLine || at != known {
-			known, group = at, &held[1+firstFor(silences, inventory, labels, line)]
+		n := f.first(line)
+		if n >= recent {
+			n = none
 		}
-		group.lines.Push(line)
+		if groups[n] == nil {
+			groups[n] = new(lineset.Set)
+		}
+		groups[n].Push(line)
 	}
-	return slices.DeleteFunc(held, func(h heldLines) bool { return len(h.lines) == 0 })
+	for _, n := range slices.Sorted(maps.Keys(groups)) {
+		group := heldLines{lines: *groups[n]}
+		if n != none {
+			group.by = &f.silences[n]
+		}
+		held = append(held, group)
+	}
+	return held
 }

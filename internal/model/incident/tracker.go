@@ -189,7 +189,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 	relabelled := w.Window%recent == 0 && w.Labels != t.silencedBy && slices.ContainsFunc(w.Silences, func(s Silence) bool { return s.Label.Name != "" })
 	t.labels = w.Labels
 	if relabelled || !slices.EqualFunc(w.Silences, t.silences, SameLines) {
-		t.silences, t.silenced, t.silencedBy = w.Silences, t.topology.silencedLines(w.Silences, w.Labels), w.Labels
+		t.silences, t.silenced, t.silencedBy = w.Silences, IndexSilences(w.Silences).Lines(epoch.Inventory, w.Labels), w.Labels
 	} else if t.silenced != nil && before != epoch.Inventory {
 		t.resilence(before)
 	}

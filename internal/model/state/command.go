@@ -42,7 +42,8 @@ type change struct {
 	bases  *bases
 	missed *[]MissedWindow
 	// owners is the index of head.Facts.
-	owners *facts.Index
+	owners   *facts.Index
+	silences *silenceBook
 	// guarded says that the command has passed the guard against late attempts.
 	guarded bool
 	newer   newerEdits

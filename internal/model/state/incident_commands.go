@@ -106,5 +106,6 @@ func (c *change) saveSilence(s *incident.Silence, what incident.EventType, stamp
 	if err := c.save(tableSilences.key(s.ID), s); err != nil {
 		return err
 	}
+	c.silences.put(*s)
 	return c.appendEvent(incident.Event{Type: what, At: stamp.At, By: stamp.By, Silence: s.ID, Text: s.Reason})
 }

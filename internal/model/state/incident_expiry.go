@@ -60,11 +60,12 @@ func expireEvents(tx raftlog.Tx, before time.Time) (err error) {
 }
 
 func (c *change) expireSilences(before time.Time) error {
-	silences, err := readSilences(c.tx)
-	for _, s := range silences {
-		if s.End().Before(before) {
-			c.tx.Delete(tableSilences.key(s.ID))
-		}
-	}
+	var expired []uint64
+	err := c.eachEndedBefore(before, func(s *incident.Silence) error {
+		expired = append(expired, s.ID)
+		c.tx.Delete(tableSilences.key(s.ID))
+		return nil
+	})
+	c.silences.drop(expired)
 	return err
 }

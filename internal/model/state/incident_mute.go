@@ -43,25 +43,17 @@ func (m *Mute) apply(c *change) ([]byte, error) {
 	return nil, nil
 }
 
-// silenced goes by the lines that are affected or, if none is, by all that were.
+// markSilenced sets a live incident's SilencedBy. That goes by the lines that are affected or, if none is, by all that were.
 // Work on the network never excuses an outage of the cluster itself, which has no lines.
-func (s *Store) silenced(r raftlog.Reader, i *incident.Incident, inForce []incident.Silence) (incident.Mute, error) {
-	if len(inForce) == 0 {
-		return incident.Mute{}, nil
+func (s *Store) markSilenced(r raftlog.Reader, i *incident.Incident, inForce *incident.SilenceIndex) error {
+	if !i.State.Live() || inForce.Len() == 0 {
+		return nil
 	}
 	lines, err := readLines(r, tableMembers, i.ID)
 	if err == nil && len(lines) == 0 {
 		lines, err = readLines(r, tableEver, i.ID)
 	}
-	return incident.Cover(inForce, lines, s.Head().Current.Inventory, s.Head().Facts), err
-}
-
-// markSilenced sets a live incident's SilencedBy.
-func (s *Store) markSilenced(r raftlog.Reader, i *incident.Incident, silences []incident.Silence, now time.Time) error {
-	if !i.State.Live() {
-		return nil
-	}
-	mute, err := s.silenced(r, i, incident.InForce(silences, now))
-	i.SilencedBy = mute.By
+	head := s.Head()
+	i.SilencedBy = inForce.Cover(lines, head.Current.Inventory, head.Facts).By
 	return err
 }

@@ -53,11 +53,11 @@ func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool,
 	if q.Before > 0 {
 		before = uint64(q.Before)
 	}
+	inForce, err := s.SilencesInForce(q.Now)
+	if err != nil {
+		return nil, false, err
+	}
 	err = s.read(func(r raftlog.Reader) error {
-		silences, err := readSilences(r)
-		if err != nil {
-			return err
-		}
 		places := s.atlas(r)
 		return index.scan(r, 0, before, true, func(id uint64, _ []byte) (bool, error) {
 			i, err := readIncident(r, incident.ID(id))
@@ -68,7 +68,7 @@ func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool,
 				return true, err
 			}
 			if more = q.Limit > 0 && len(page) == q.Limit; !more {
-				err = s.markSilenced(r, i, silences, q.Now)
+				err = s.markSilenced(r, i, inForce)
 				page = append(page, *i)
 			}
 			return !more, err

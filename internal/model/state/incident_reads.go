@@ -26,13 +26,16 @@ func view[T any](s *Store, read func(raftlog.Reader) (T, error)) (value T, err e
 
 // Incident returns one incident, and says whether it is silenced at now.
 func (s *Store) Incident(id incident.ID, now time.Time) (*incident.Incident, error) {
+	inForce, err := s.SilencesInForce(now)
+	if err != nil {
+		return nil, err
+	}
 	return view(s, func(r raftlog.Reader) (*incident.Incident, error) {
 		i, err := readIncident(r, id)
 		if err != nil {
 			return nil, err
 		}
-		silences, err := readSilences(r)
-		return i, errors.Join(err, s.markSilenced(r, i, silences, now))
+		return i, s.markSilenced(r, i, inForce)
 	})
 }
 
@@ -80,9 +83,6 @@ func (s *Store) ExpiredEvent() (uint64, error) {
 func (s *Store) LastEvent() (uint64, error) {
 	return view(s, func(r raftlog.Reader) (uint64, error) { return s.Head().issued(r, keyEventCount) })
 }
-
-// Silences returns all silences that are kept, those that are over too, by id.
-func (s *Store) Silences() ([]incident.Silence, error) { return view(s, readSilences) }
 
 // Current returns the live incidents and those that ended at or after since, by id.
 func (s *Store) Current(since time.Time) ([]incident.Incident, error) {

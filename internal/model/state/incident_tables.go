@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/raftlog"
@@ -123,8 +122,4 @@ func readIncident(r raftlog.Reader, id incident.ID) (*incident.Incident, error) 
 		return nil, ErrNoIncident
 	}
 	return &i, nil
-}
-
-func readSilences(r raftlog.Reader) ([]incident.Silence, error) {
-	return rows[incident.Silence](r, tableSilences, 0, math.MaxUint64)
 }

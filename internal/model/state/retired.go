@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/json"
+	"math"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
@@ -98,7 +99,7 @@ func (a *addUnlikeSilence) apply(c *change) ([]byte, error) {
 	if err := checkSilence(s); err != nil {
 		return nil, err
 	}
-	all, err := readSilences(c.tx)
+	all, err := rows[incident.Silence](c.tx, tableSilences, 0, math.MaxUint64)
 	if err != nil {
 		return nil, err
 	}

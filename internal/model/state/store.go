@@ -54,17 +54,20 @@ type Store struct {
 	issued    sync.Map // by the number of a past epoch that has been read: its line ids
 	postings  pastPostings
 	lastRead  atomic.Pointer[weak.Pointer[placement.Epoch]]
+	inForce   silencesInForce
 
 	// Only the log's calls touch these.
 	head     Head
 	bases    bases
 	missed   []MissedWindow // that have keys
 	owners   *facts.Index
+	silences silenceBook
 	position Position
 }
 
 type publication struct {
 	head     *Head
+	silences silenceBook
 	position Position
 	outdated chan struct{}
 }
@@ -115,6 +118,9 @@ func (s *Store) Load(r raftlog.Reader) error {
 	if err := errors.Join(head.loadFacts(r), head.loadRevisions(r), load(r, keyTallies, &head.tallies)); err != nil {
 		return err
 	}
+	if err := s.silences.load(r, head.silenceHorizon()); err != nil {
+		return err
+	}
 	s.owners = indexFacts(head.Facts, head.Current)
 	bases, err := lastBases(r, head.Last)
 	s.head, s.bases, s.missed = head, bases, missed
@@ -127,7 +133,7 @@ func (s *Store) Apply(tx raftlog.Tx, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &change{tx: tx, head: &s.head, bases: &s.bases, missed: &s.missed, owners: s.owners}
+	c := &change{tx: tx, head: &s.head, bases: &s.bases, missed: &s.missed, owners: s.owners, silences: &s.silences}
 	if s.head.factsUnstored {
 		if err := c.storeFacts(); err != nil {
 			return nil, err
@@ -144,7 +150,8 @@ func (s *Store) Apply(tx raftlog.Tx, data []byte) ([]byte, error) {
 func (s *Store) Publish() {
 	head := s.head
 	head.ranked = s.Head().ranked.forHead(&head)
-	close(s.published.Swap(&publication{head: &head, position: s.position, outdated: make(chan struct{})}).outdated)
+	s.silences.letGo(head.silenceHorizon())
+	close(s.published.Swap(&publication{head: &head, silences: s.silences, position: s.position, outdated: make(chan struct{})}).outdated)
 }
 
 // Head returns the state as last published.

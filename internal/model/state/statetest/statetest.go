@@ -7,9 +7,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/topology"
@@ -171,3 +173,6 @@ func Keep(head *state.Head, line uint32, anchors ...anchor.Anchor) *state.KeepAn
 	pack.Add(anchor.Line{Number: line, Anchors: anchor.Sort(anchors)}, math.MaxInt)
 	return &state.KeepAnchors{Revision: head.Revision, Asked: head.Last, Lines: pack.Bytes()}
 }
+
+// Silences returns all that are listed, by id.
+func (r *Replica) Silences() ([]incident.Silence, error) { return r.SilencesSince(time.Time{}) }

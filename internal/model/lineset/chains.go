@@ -1,0 +1,58 @@
+package lineset
+
+import "github.com/quorvet/quorvet/internal/support/paged"
+
+// Chains says which of many sets each id is in. Ids that are in the same sets share one chain, so it takes
+// a word for each id, and a link only where a set tells ids apart. The zero value has no sets.
+type Chains struct {
+	of    paged.List[Chain]
+	links paged.List[link]
+}
+
+// A Chain stands for some of the sets. Zero is none of them.
+type Chain uint32
+
+type link struct {
+	set  uint32
+	rest Chain
+}
+
+// Add notes the ids of a set, under a number. It passes over those whose newest set makes this one needless, if that test is given.
+func (c *Chains) Add(set uint32, ids func(yield func(uint32) bool), needless func(newest uint32) bool) {
+	longer := map[Chain]Chain{}
+	was, is := ^Chain(0), Chain(0) // Neighbours mostly have the same chain.
+	for id := range ids {
+		if chain := c.Of(id); chain != was {
+			was, is = chain, longer[chain]
+		}
+		if is == 0 {
+			is = was
+			if was == 0 || needless == nil || !needless(c.links.At(uint32(was-1)).set) {
+				is = Chain(1 + c.links.Add(link{set, was}))
+				longer[was] = is
+			}
+		}
+		if is != was {
+			c.of.Set(id, is)
+		}
+	}
+}
+
+// Of returns an id's chain.
+func (c *Chains) Of(id uint32) Chain { return c.of.At(id) }
+
+// Sets yields the numbers of a chain's sets, newest first.
+func (c *Chains) Sets(chain Chain) func(yield func(uint32) bool) {
+	return func(yield func(uint32) bool) {
+		for chain != 0 {
+			l := c.links.At(uint32(chain - 1))
+			if !yield(l.set) {
+				return
+			}
+			chain = l.rest
+		}
+	}
+}
+
+// Links returns how many it has, of eight bytes each.
+func (c *Chains) Links() int { return c.links.Len() }
