@@ -2,6 +2,8 @@ package uplink
 
 import (
 	"crypto/sha256"
+	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -179,5 +181,38 @@ func TestLimitAnOutageThatFillsTheCollectorsDisksLosesItsFirstFaults(t *testing.
 	}
 	if len(disks[0]) == 0 || !slices.Equal(disks[0], disks[1]) {
 		t.Errorf("the two worlds leave %d and %d files, which should be the same", len(disks[0]), len(disks[1]))
+	}
+}
+
+// Whenever the archive cannot be written, a restart finds each report in one place or the other.
+func TestAReportsOwnFileStaysUntilItIsArchived(t *testing.T) {
+	for seed := range uint64(12) {
+		random, spool := rand.New(rand.NewPCG(seed, 0)), filepath.Join(t.TempDir(), "reports")
+		archive, aside := spool+archiveSuffix, spool+"-aside"
+		must.Do(os.MkdirAll(archive, 0o700))
+		// A file in the folder's place fails every write, even root's.
+		spoil := func() { must.Do(errors.Join(os.Rename(archive, aside), os.WriteFile(archive, nil, 0o600))) }
+		mend := func() { must.Do(errors.Join(os.Remove(archive), os.Rename(aside, archive))) }
+		var windows []int64
+		scenario(t, func(c *cluster) { c.spool = spool }, func(t *testing.T, c *cluster) {
+			c.kill(order...)
+			spoiltFrom := random.Int64N(2)
+			for day := range int64(2) {
+				if day == spoiltFrom {
+					spoil()
+				}
+				for window := range 1 + random.Int64N(4) {
+					windows = append(windows, 10_000*day+window+1)
+					c.send(windows[len(windows)-1])
+					time.Sleep(spoolDelay)
+					synctest.Wait()
+				}
+			}
+		})
+		mend()
+		scenario(t, func(c *cluster) { c.spool = spool }, func(t *testing.T, c *cluster) {
+			c.pullFromA(windows)
+			c.wantWindows("a", windows...)
+		})
 	}
 }

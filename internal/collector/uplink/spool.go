@@ -143,8 +143,10 @@ func (u *Uplink) keepSpool(ctx context.Context) {
 			stopping = true
 		case <-u.spool.due:
 		}
-		reports := u.spoolable(stopping) // Any that has left these is in the archive before its own file goes.
-		if err := errors.Join(u.mirrorArchive(), u.spool.mirror(reports)); err != nil {
+		reports := u.spoolable(stopping)
+		unarchived := u.mirrorArchive()
+		u.keepUnarchived(reports)
+		if err := errors.Join(unarchived, u.spool.mirror(reports)); err != nil {
 			warning.Do(func() { u.config.Logger.Error("cannot save the reports that the cluster still needs", "error", err) })
 		}
 	}
@@ -166,36 +168,74 @@ func (u *Uplink) spoolable(all bool) map[int64]pending {
 	return reports
 }
 
-func (s *spool) mirror(reports map[int64]pending) (failure error) {
-	for window := range s.written {
-		if _, needed := reports[window]; !needed {
+// keepUnarchived adds the saved reports that have left for a bundle with no file yet. Their own files go only once it has one.
+func (u *Uplink) keepUnarchived(reports map[int64]pending) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, b := range u.archive {
+		if b.file != "" {
+			continue
+		}
+		for window, p := range u.spool.written {
+			_, taken := reports[window]
+			if dated := window + b.shift; !taken && b.first <= dated && dated <= b.last {
+				reports[window] = p
+			}
+		}
+	}
+}
+
+// mirror makes the files match the reports. Needless files go first, to make room.
+// But a report that was dated by a guess may only have moved to another window, so its file stays until the others are written.
+func (s *spool) mirror(reports map[int64]pending) error {
+	failure := s.prune(reports, func(was pending) bool { return !was.guessed })
+	if err := errors.Join(s.writeLists(reports), s.write(reports)); err != nil {
+		return errors.Join(failure, err)
+	}
+	return errors.Join(failure, s.prune(reports, func(pending) bool { return true }), s.pruneLists(reports))
+}
+
+func (s *spool) prune(reports map[int64]pending, mayGo func(was pending) bool) (failure error) {
+	for window, was := range s.written {
+		if _, needed := reports[window]; !needed && mayGo(was) {
 			failure = errors.Join(failure, os.RemoveAll(s.path(window)))
 			delete(s.written, window)
 		}
 	}
+	return failure
+}
+
+func (s *spool) write(reports map[int64]pending) error {
 	for window, p := range reports {
 		if was := s.written[window]; bytes.Equal(was.frame, p.frame) && was.guessed == p.guessed {
 			continue
 		}
 		if err := durable.Replace(s.path(window), 0o666, durable.Bytes(encodeSpooled(p))); err != nil {
-			return errors.Join(failure, err)
+			return err
 		}
 		s.written[window] = p
 	}
-	return errors.Join(failure, s.mirrorLists(reports))
+	return nil
 }
 
-// mirrorLists keeps the last list until a report is on another. A fault would otherwise have it written in every window.
-func (s *spool) mirrorLists(reports map[int64]pending) (failure error) {
-	needed := map[uint64]bool{}
+func (s *spool) writeLists(reports map[int64]pending) error {
 	for _, p := range reports {
-		if needed[p.epoch] = true; len(p.lines) == 0 || s.listed[p.epoch] {
+		if len(p.lines) == 0 || s.listed[p.epoch] {
 			continue
 		}
 		if err := durable.Replace(s.listPath(p.epoch), 0o666, durable.Bytes(encodeList(p.lines))); err != nil {
 			return err
 		}
 		s.listed[p.epoch] = true
+	}
+	return nil
+}
+
+// pruneLists keeps the last list until a report is on another. A fault would otherwise have it written in every window.
+func (s *spool) pruneLists(reports map[int64]pending) (failure error) {
+	needed := map[uint64]bool{}
+	for _, p := range reports {
+		needed[p.epoch] = true
 	}
 	for epoch := range s.listed {
 		if len(needed) > 0 && !needed[epoch] {
