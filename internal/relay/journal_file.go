@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/collector/relayed"
+	"github.com/quorvet/quorvet/internal/support/durable"
 )
 
 // The journal is a folder of numbered files, each a list of records:
@@ -53,7 +54,7 @@ func appendRecord(out []byte, kind recordKind, place uint64, chunk []byte) []byt
 
 var errDamaged = errors.New("a record is damaged")
 
-// readRecords visits a file's records. One that is cut short ends it, since that was never confirmed.
+// readRecords visits a file's records. One that is cut short or torn ends it, since that was never confirmed.
 func readRecords(path string, visit func(kind recordKind, place uint64, chunk []byte) error) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -61,25 +62,43 @@ func readRecords(path string, visit func(kind recordKind, place uint64, chunk []
 	}
 	defer file.Close()
 	in, header, body := bufio.NewReaderSize(file, relayed.FullChunk), make([]byte, recordHeader), []byte(nil)
-	for {
+	for end := int64(0); ; {
 		if _, err := io.ReadFull(in, header); err != nil {
 			return unlessEnd(err)
 		}
 		size := int(binary.BigEndian.Uint32(header))
+		end += recordHeader
 		if binary.BigEndian.Uint32(header[4:]) != crc32.Checksum(header[:4], castagnoli) || size < bodyHeader || size > relayed.LargestFrame {
-			return errDamaged
+			return unlessTorn(file, end)
 		}
+		end += int64(size)
 		body = slices.Grow(body[:0], size)[:size]
 		if _, err := io.ReadFull(in, body); err != nil {
 			return unlessEnd(err)
 		}
 		if binary.BigEndian.Uint32(header[8:]) != crc32.Checksum(body, castagnoli) {
-			return errDamaged
+			return unlessTorn(file, end)
 		}
 		if err := visit(recordKind(body[0]), binary.BigEndian.Uint64(body[1:]), body[bodyHeader:]); err != nil {
 			return err
 		}
 	}
+}
+
+// unlessTorn takes the end of a header or body that fails its check. It returns errDamaged unless a power cut explains that.
+// A file can have grown without its data, so that it ends in zeros from somewhere in a record that was never synced.
+// A few zeros at a record's very end may be its own, unless they begin with a sector.
+func unlessTorn(file *os.File, end int64) error {
+	const sector, ownZeros = 512, recordHeader
+	from, size, err := durable.ZeroTail(file)
+	if err != nil {
+		return err
+	}
+	unwritten := size > end || end-from >= ownZeros || (end-1)/sector*sector >= from
+	if from < end && unwritten {
+		return nil
+	}
+	return errDamaged
 }
 
 func unlessEnd(err error) error {
