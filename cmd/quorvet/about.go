@@ -20,7 +20,7 @@ type aboutCommands struct {
 type versionCommand struct{}
 
 // release is this tree's version. The commit of a release drops the "-dev".
-const release = "0.6.0-dev"
+const release = "0.8.0-dev"
 
 func version() string {
 	info, _ := debug.ReadBuildInfo()
