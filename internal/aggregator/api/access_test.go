@@ -141,6 +141,9 @@ func TestBadRequestsAreRefusedWithAReason(t *testing.T) {
 		{400, "POST", "/v1/silences", `{"place":{"node":"typo"},"seconds":60,"reason":"r"}`, "no line of the inventory"},
 		{409, "POST", "/v1/silences", `{"everything":true,"until":"2001-01-01T00:00:00Z","reason":"r"}`, "future"},
 		{404, "POST", "/v1/silences/4/lift", "", "no silence 4"},
+		{400, "POST", "/v1/silences/4/lift", `{"until":"noon"}`, "unknown"},
+		{400, "POST", "/v1/incidents/1/acknowledge", `{"text":"mine"}`, "unknown"},
+		{400, "POST", "/v1/vouch", `{"dry_run":true}`, "unknown"},
 		{400, "POST", "/v1/quarantine", `{"collectors":[]}`, "at least one"},
 		{404, "POST", "/v1/quarantine", `{"collectors":["collector-1","nobody"]}`, "no collector"},
 	} {

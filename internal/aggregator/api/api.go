@@ -125,6 +125,8 @@ type server struct {
 	history chan struct{}
 	// reporting does the same for reports, which take too long to share that turn.
 	reporting chan struct{}
+	// scanning does the same for searches through many incidents.
+	scanning chan struct{}
 	// bulk is the turn for long lists, which guards everyLine.
 	bulk      chan struct{}
 	everyLine everyLine
@@ -148,6 +150,7 @@ func New(config Config) http.Handler {
 		config.Yield = context.Context.Err
 	}
 	s := &server{spools: make(chan struct{}, mostSpools), Config: config, history: make(chan struct{}, 1), reporting: make(chan struct{}, 1), bulk: make(chan struct{}, 1)}
+	s.scanning = make(chan struct{}, 1)
 	s.graphs, s.signInFailures.Interval = newGraphQueue(), time.Minute
 	if s.Memory.Weighted == nil {
 		s.Memory = budget.New(budget.Size)

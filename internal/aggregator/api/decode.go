@@ -92,6 +92,13 @@ func (c *call) decode(change any, required ...string) {
 	}
 }
 
+// decodeNothing is decode for a change that has no members. Its body may be left out.
+func (c *call) decodeNothing() {
+	if len(bytes.TrimSpace(c.content)) > 0 {
+		c.decode(new(struct{}))
+	}
+}
+
 // statedMembers says which of some names an object has with a value other than null.
 func statedMembers(text []byte, names []string) (map[string]bool, error) {
 	stated := map[string]bool{}

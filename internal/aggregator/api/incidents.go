@@ -51,11 +51,40 @@ func (s *server) incidents(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, _, err := s.Store.Incidents(q)
-	if worstFirst && err == nil {
-		return s.pageWorstFirst(c, found, tracked)
+	var done func()
+	q.Pause, done = s.longScan(c, limit)
+	defer done()
+	if worstFirst {
+		return s.pageWorstFirst(c, q, tracked)
 	}
+	found, _, err := s.Store.Incidents(q)
 	return page(convert(found, publicIncident), limit, func(last client.Incident) int64 { return int64(last.ID) }), err
+}
+
+// longScan returns the Pause of a query for so many incidents. One that reads far more than it answers takes its turn
+// and gives way to sets, so that readers cannot take the cores in a storm. Any ends with its caller. done must follow.
+func (s *server) longScan(c *call, limit int) (pause func() error, done func()) {
+	const freeRows = 2048
+	free, hasTurn := (limit+freeRows)/state.ScanRows, false
+	pause = func() error {
+		if free--; free >= 0 {
+			return c.Context().Err()
+		}
+		if !hasTurn {
+			select {
+			case s.scanning <- struct{}{}:
+				hasTurn = true
+			case <-c.Context().Done():
+				return unavailable("this aggregator is busy searching incidents")
+			}
+		}
+		return s.Yield(c.Context())
+	}
+	return pause, func() {
+		if hasTurn {
+			<-s.scanning
+		}
+	}
 }
 
 func (c *call) states() (states []incident.State) {
@@ -178,6 +207,9 @@ func (s *server) incidentEvidence(c *call, i *incident.Incident) (any, error) {
 }
 
 func (s *server) acknowledge(c *call, i *incident.Incident) (any, error) {
+	if c.decodeNothing(); c.invalid != nil {
+		return nil, c.invalid
+	}
 	if i.MergedInto != 0 { // The survivor goes on paging, and is wider than what the caller saw.
 		return nil, refuse(http.StatusConflict, "incident %d is now part of incident %d: acknowledge that one", i.ID, i.MergedInto)
 	}

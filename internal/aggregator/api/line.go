@@ -167,7 +167,7 @@ func (s *server) evidence(c *call) (any, error) {
 		return nil, err
 	}
 	ids := s.Store.Head().Current.Inventory.Namesakes(line)
-	e, err := s.keptEvidence(window, ids)
+	e, err := s.keptEvidence(c, window, ids)
 	if err != nil {
 		return nil, err
 	}
@@ -218,9 +218,9 @@ func (s *server) noEvidence(window int64, ids []uint32) error {
 }
 
 // keptEvidence returns the evidence on a line, given its Namesakes, if the window opened an incident with it in its sample.
-func (s *server) keptEvidence(window int64, ids []uint32) (none state.LineEvidence, _ error) {
+func (s *server) keptEvidence(c *call, window int64, ids []uint32) (none state.LineEvidence, _ error) {
 	opened := s.Store.Head().Schedule.End(window)
-	incidents, _, err := s.Store.Incidents(state.IncidentQuery{Line: &ids[0], From: opened, To: opened.Add(time.Millisecond)})
+	incidents, _, err := s.Store.Incidents(state.IncidentQuery{Line: &ids[0], From: opened, To: opened.Add(time.Millisecond), Pause: c.Context().Err})
 	if err != nil {
 		return none, err
 	}

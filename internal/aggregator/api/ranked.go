@@ -8,6 +8,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/state"
 )
 
 // A list whose items change rank has no place to resume at. So its cursor names the items that
@@ -106,7 +107,7 @@ type worstRank struct {
 }
 
 // pageWorstFirst serves one page of incidents. tracked is a window that the tracker had passed before they were read.
-func (s *server) pageWorstFirst(c *call, found []incident.Incident, tracked int64) (any, error) {
+func (s *server) pageWorstFirst(c *call, q state.IncidentQuery, tracked int64) (any, error) {
 	schedule := s.Store.Head().Schedule
 	cursor := worstCursor{At: schedule.End(tracked)}
 	c.cursor(&cursor)
@@ -114,13 +115,19 @@ func (s *server) pageWorstFirst(c *call, found []incident.Incident, tracked int6
 	settled := func(i incident.Incident) bool {
 		return !i.State.Live() && cursor.At.Sub(i.ClosedAt()) > incident.Reopen*schedule.Window
 	}
-	found = slices.DeleteFunc(found, func(i incident.Incident) bool {
+	wasServed := func(i incident.Incident) bool {
 		if r := cursor.Last; r != nil && settled(i) {
 			return incident.WorstFirst(i, incident.Incident{ID: r.ID, State: r.State, Severity: r.Severity, Lines: r.Lines, Peak: r.Peak}) <= 0
 		}
 		return among(ids, uint64(i.ID))
-	})
-	slices.SortFunc(found, incident.WorstFirst)
+	}
+	if c.invalid != nil {
+		return nil, c.invalid
+	}
+	found, err := s.worst(q, c.limit()+1, wasServed)
+	if err != nil {
+		return nil, err
+	}
 	return rankedPage(c, found, publicIncident, func(onPage []incident.Incident) any {
 		for _, i := range onPage {
 			if settled(i) {
@@ -132,4 +139,26 @@ func (s *server) pageWorstFirst(c *call, found []incident.Incident, tracked int6
 		cursor.served = servedOf(ids)
 		return cursor
 	})
+}
+
+// worst returns so many of a query's incidents, worst first, leaving some out. It holds little more than those, however many it reads.
+func (s *server) worst(q state.IncidentQuery, count int, without func(incident.Incident) bool) (found []incident.Incident, _ error) {
+	cut := func() {
+		slices.SortFunc(found, incident.WorstFirst)
+		found = found[:min(len(found), count)]
+	}
+	err := s.Store.EachIncident(q, func(i *incident.Incident) bool {
+		if !without(*i) {
+			found = append(found, *i)
+		}
+		if len(found) >= count+max(count/2, state.ScanRows) {
+			cut()
+		}
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	cut()
+	return found, s.Store.MarkSilenced(found, q.Now)
 }

@@ -133,6 +133,9 @@ func (s *server) insist(ctx context.Context, attempt func(context.Context) error
 }
 
 func (s *server) signOut(c *call) (any, error) {
+	if c.decodeNothing(); c.invalid != nil {
+		return nil, c.invalid
+	}
 	if !identity.IsSession(c.token) {
 		return nil, refuse(http.StatusConflict, "this token is not a session's: only revoking it ends it")
 	}

@@ -142,7 +142,7 @@ func (s *server) requestedPlan(c *call, request client.SilenceRequest) incident.
 
 func (s *server) liftSilence(c *call) (any, error) {
 	id := uint64(c.pathNumber("id"))
-	if c.invalid != nil {
+	if c.decodeNothing(); c.invalid != nil {
 		return nil, c.invalid
 	}
 	if _, err := s.silence(id); err != nil {

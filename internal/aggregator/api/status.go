@@ -79,6 +79,9 @@ func me(c *call) (any, error) {
 }
 
 func (s *server) vouch(c *call) (any, error) {
+	if c.decodeNothing(); c.invalid != nil {
+		return nil, c.invalid
+	}
 	if identity.IsSession(c.token) {
 		return nil, refuse(http.StatusForbidden, "a recovering aggregator cannot know whether a session has ended: use an operator's token, with --token-file")
 	}

@@ -30,6 +30,8 @@ const (
 	mostWork   = 200 * time.Millisecond
 	// fewAlerts is the most late alerts that are tracked while a window is gathered.
 	fewAlerts = 100_000
+	// fewChanges surely fit in one piece.
+	fewChanges = 256
 )
 
 // Runner does the work, for one term of leadership at a time.
@@ -73,6 +75,8 @@ func (r *Runner) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p := pass{Runner: r, fetches: &fetches, waits: map[string]wait{}, repairs: repairs{answers: map[incident.Repair]repairAnswer{}}}
+	p.errands = &errands{yield: r.yield, running: &fetches}
+	defer p.errands.close()
 	return p.follow(ctx)
 }
 
@@ -97,6 +101,7 @@ func (r *Runner) yield(ctx context.Context) error {
 type pass struct {
 	*Runner
 	fetches *sync.WaitGroup // of evidence and reasons
+	errands *errands
 
 	tracker   *incident.Tracker
 	schedule  wire.Schedule
@@ -183,14 +188,13 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 	p.tracker.RecallSightings(tracking.Sightings)
 	p.tracker.RecallMeasured(tracking.Measured)
 
-	var recent []incident.Incident // The last leader may not have kept their evidence.
-	for _, saved := range tracking.Saved {
-		if head.Last-saved.Sampled() < incident.Reopen {
-			recent = append(recent, saved.Incident)
+	var recent []*opening // The last leader may not have kept their evidence, or their reasons. The collectors still have those.
+	for n := range tracking.Saved {
+		if i := &tracking.Saved[n].Incident; head.Last-i.Sampled() < incident.Reopen {
+			recent = append(recent, openingOf(i, i.Reason.Valid()))
 		}
 	}
-	p.fetches.Go(func() { p.keepEvidence(ctx, recent) })
-	p.fetches.Go(func() { p.explainAgain(ctx, recent) })
+	p.followUp(ctx, recent)
 
 	windows, err := p.memory()
 	if err = p.withoutDamaged(ctx, err); err != nil {
@@ -360,30 +364,22 @@ func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Ch
 	if window/incident.Reopen != p.committed/incident.Reopen {
 		command.Expire = p.schedule.End(window).Add(-max(Retention, incident.Reopen*p.schedule.Window))
 	}
-	var opened []incident.Incident
-	committed := make(chan struct{})
-	for _, change := range changes {
-		if slices.Contains(change.Events, incident.EventOpened) || slices.Contains(change.Events, incident.EventRelapsed) {
-			opened = append(opened, change.Incident)
-			if !change.Reason.Valid() {
-				p.hold(ctx, change.Incident, committed)
-			}
-		}
-	}
+	opened, committed := openings(changes), make(chan struct{})
+	p.hold(ctx, opened, committed)
 	if err := p.commitTrack(ctx, command); err != nil {
 		return err
 	}
 	close(committed)
 	p.heard = heard{}
 	p.committed, p.lateSeq, p.work = window, lateSeq, 0
-	p.fetches.Go(func() { p.keepEvidence(ctx, opened) })
+	p.followUp(ctx, opened)
 	return nil
 }
 
-// commitTrack sends the moves of a large edit in pieces, as the edit itself was. The windows would wait for them otherwise.
+// commitTrack sends the changes of a storm, or the moves of a large edit, in pieces. The windows would wait for them otherwise.
 func (p *pass) commitTrack(ctx context.Context, track *state.Track) (err error) {
 	commands := []state.Command{track}
-	if len(track.Moves) > 0 {
+	if len(track.Moves) > 0 || len(track.Changes) > fewChanges {
 		commands, err = state.InPieces(ctx, track)
 	}
 	for ; len(commands) > 0 && err == nil; commands = commands[1:] {

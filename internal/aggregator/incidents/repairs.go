@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -46,12 +47,13 @@ func (p *pass) askRepaired(ctx context.Context, window int64) func(incident.Repa
 		if due && r.open < mostRepairs {
 			r.open++
 			r.answers[repair] = repairAnswer{window: window, awaited: true}
-			p.fetches.Go(func() {
-				vouched := p.yield(ctx) == nil && p.Repaired(ctx, p.sinceWhen(repair), repair.Line, repair.Level)
+			p.errands.add(ctx, forRepairs, func(ctx context.Context) time.Duration {
+				vouched := p.Repaired(ctx, p.sinceWhen(repair), repair.Line, repair.Level)
 				r.mu.Lock()
 				defer r.mu.Unlock()
 				r.open--
 				r.answers[repair] = repairAnswer{window: window, vouched: vouched}
+				return 0
 			})
 		}
 		return last.vouched

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net/http"
 	"reflect"
 	"slices"
@@ -166,10 +167,32 @@ func (n *Notifier) update(ctx context.Context, d *dispatch) (*bulletin, error) {
 		} else if len(changes.Notices) == 0 && outbox.Revision > 0 {
 			return n.bulletin(outbox, standings), nil
 		}
-		if _, err := n.Commit(ctx, changes); err != nil {
+		if err := n.commit(ctx, changes); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// noticesAtOnce is how many incidents' notices one command sets. Windows pass between those of a storm.
+const noticesAtOnce = 1024
+
+func (n *Notifier) commit(ctx context.Context, changes *state.SetNotices) error {
+	if changes.Revision == 0 || len(changes.Notices) <= noticesAtOnce { // The first takes over from an older release, as a whole.
+		_, err := n.Commit(ctx, changes)
+		return err
+	}
+	revision := changes.Revision
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(changes.Notices)), noticesAtOnce) {
+		part := &state.SetNotices{Revision: revision, Notices: make(map[incident.ID][]state.Notice, len(ids))}
+		for _, id := range ids {
+			part.Notices[id] = changes.Notices[id]
+		}
+		if _, err := n.Commit(ctx, part); err != nil {
+			return err
+		}
+		revision++
+	}
+	return nil
 }
 
 func (n *Notifier) changes(outbox state.Outbox, standings []standing, p *planner) (*state.SetNotices, error) {
@@ -209,14 +232,12 @@ func (n *Notifier) bulletin(outbox state.Outbox, standings []standing) *bulletin
 func (n *Notifier) read(outbox state.Outbox) (standings []standing, err error) {
 	var all []incident.Incident
 	now, head := n.Now(), n.Store.Head()
-	released, err := n.Holds.Without(func() (_ []incident.Incident, err error) {
-		all, err = n.Store.Current(now.Add(-lifetime))
-		return slices.Clone(all), err
-	})
+	held := n.Holds.During(func() { all, err = n.Store.Current(now.Add(-lifetime)) })
+	standings = make([]standing, 0, len(all))
 	for _, i := range all {
 		err = cmp.Or(err, n.muteFormer(&i, outbox))
 		taken, failure := n.taken(&i)
-		standings, err = append(standings, standing{Incident: i, taken: taken, doubt: doubtOf(&i, head), held: !has(released, i.ID)}), cmp.Or(err, failure)
+		standings, err = append(standings, standing{Incident: i, taken: taken, doubt: doubtOf(&i, head), held: held[i.ID]}), cmp.Or(err, failure)
 	}
 	for id := range outbox.Notices {
 		if has(all, id) {

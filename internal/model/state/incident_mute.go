@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
@@ -41,6 +42,23 @@ func (m *Mute) apply(c *change) ([]byte, error) {
 		}
 	}
 	return nil, nil
+}
+
+// MarkSilenced sets the SilencedBy of some incidents, as of a time.
+func (s *Store) MarkSilenced(incidents []incident.Incident, now time.Time) error {
+	if !slices.ContainsFunc(incidents, func(i incident.Incident) bool { return i.State.Live() }) {
+		return nil
+	}
+	inForce, err := s.SilencesInForce(now)
+	if err != nil {
+		return err
+	}
+	return s.read(func(r raftlog.Reader) (err error) {
+		for n := 0; n < len(incidents) && err == nil; n++ {
+			err = s.markSilenced(r, &incidents[n], inForce)
+		}
+		return err
+	})
 }
 
 // markSilenced sets a live incident's SilencedBy. That goes by the lines that are affected or, if none is, by all that were.

@@ -32,10 +32,26 @@ type IncidentQuery struct {
 	Limit  int
 	// Now is the time at which silences are judged.
 	Now time.Time
+	// Pause, if set, is called after each ScanRows incidents that have been read. Its error ends the query.
+	Pause func() error
 }
+
+// ScanRows take a few milliseconds to read.
+const ScanRows = 256
 
 // Incidents returns a page of incidents, newest first, and whether more follow.
 func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool, err error) {
+	err = s.EachIncident(q, func(i *incident.Incident) bool {
+		if more = q.Limit > 0 && len(page) == q.Limit; !more {
+			page = append(page, *i)
+		}
+		return !more
+	})
+	return page, more, cmp.Or(err, s.MarkSilenced(page, q.Now))
+}
+
+// EachIncident visits those that a query selects, newest first, until visit returns false. It heeds neither Limit nor Now.
+func (s *Store) EachIncident(q IncidentQuery, visit func(*incident.Incident) bool) (err error) {
 	var chosen []uint32
 	var search *incident.Search
 	if active := s.Head().Current; active != nil {
@@ -53,32 +69,45 @@ func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool,
 	if q.Before > 0 {
 		before = uint64(q.Before)
 	}
-	inForce, err := s.SilencesInForce(q.Now)
-	if err != nil {
-		return nil, false, err
-	}
-	err = s.read(func(r raftlog.Reader) error {
-		places := s.atlas(r)
-		return index.scan(r, 0, before, true, func(id uint64, _ []byte) (bool, error) {
-			i, err := readIncident(r, incident.ID(id))
-			if err != nil {
-				return false, err
-			}
-			if ok, err := q.selects(places, i, chosen, search); !ok {
-				return true, err
-			}
-			if more = q.Limit > 0 && len(page) == q.Limit; !more {
-				err = s.markSilenced(r, i, inForce)
-				page = append(page, *i)
-			}
-			return !more, err
+	for rows := ScanRows; rows == ScanRows && err == nil; {
+		rows = 0
+		err = s.read(func(r raftlog.Reader) error {
+			places := s.atlas(r)
+			return index.scan(r, 0, before, true, func(id uint64, _ []byte) (more bool, err error) {
+				i, err := q.read(places, incident.ID(id), chosen, search)
+				if err != nil || i != nil && !visit(i) {
+					return false, err
+				}
+				before, rows = id, rows+1
+				return rows < ScanRows, nil
+			})
 		})
-	})
-	return page, more, err
+		if rows == ScanRows && err == nil && q.Pause != nil {
+			err = q.Pause()
+		}
+	}
+	return err
 }
 
-// selects applies the query. chosen has the ids of the line that Line names.
-func (q *IncidentQuery) selects(a *atlas, i *incident.Incident, chosen []uint32, search *incident.Search) (bool, error) {
+// read returns an incident if the query selects it, or else nil. chosen has the ids of the line that Line names.
+func (q *IncidentQuery) read(a *atlas, id incident.ID, chosen []uint32, search *incident.Search) (*incident.Incident, error) {
+	if q.Line != nil { // Its lines are far quicker to read than the incident.
+		if ever, err := readLines(a, tableEver, id); err != nil || !slices.ContainsFunc(chosen, ever.Has) {
+			return nil, err
+		}
+	}
+	i, err := readIncident(a, id)
+	if err != nil {
+		return nil, err
+	}
+	if selected, err := q.selects(a, i, search); !selected {
+		return nil, err
+	}
+	return i, nil
+}
+
+// selects applies all of the query but its Line.
+func (q *IncidentQuery) selects(a *atlas, i *incident.Incident, search *incident.Search) (bool, error) {
 	switch {
 	case len(q.States) > 0 && !slices.Contains(q.States, i.State),
 		q.Kind != "" && q.Kind != i.Kind,
@@ -91,15 +120,12 @@ func (q *IncidentQuery) selects(a *atlas, i *incident.Incident, chosen []uint32,
 	}
 	mentioned := search == nil || search.Mentions(i)
 	within := q.Touches.Covers(i.Scope.Place)
-	if q.Line == nil && mentioned && within {
+	if mentioned && within {
 		return true, nil
 	}
 	ever, err := readLines(a, tableEver, i.ID)
-	if err != nil || q.Line != nil && !slices.ContainsFunc(chosen, ever.Has) {
+	if err != nil {
 		return false, err
-	}
-	if mentioned && within {
-		return true, nil
 	}
 	where, err := a.whereabouts(i, ever)
 	return err == nil && (mentioned || search.Finds(ever, where)) && (within || q.touched(where, ever)), err

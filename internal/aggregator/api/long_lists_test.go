@@ -1,0 +1,53 @@
+package api_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestAnyNumberOfLinesCanBeAccepted(t *testing.T) {
+	t.Parallel()
+	for _, prefix := range []string{"L", strings.Repeat("<long>", 10)} {
+		names := make([]string, state.MaxAccepted+1)
+		for n := range names {
+			names[n] = fmt.Sprint(prefix, n)
+		}
+		lines := must.Get(topology.ReadInventory(strings.NewReader("line\n"+strings.Join(names, "\n")), nil))
+		c := start(t, apitest.Options{Inventory: lines, Replicas: 1})
+		must.Do(c.Client(principal.Operator).Accept(t.Context(), client.Acceptance{Lines: names}))
+		accepted := 0
+		for _, a := range c.Head().Accepted {
+			accepted += len(a.Lines)
+		}
+		same(t, "the accepted lines", accepted, len(names))
+	}
+}
+
+func TestThousandsOfIncidentsAreListedInOrder(t *testing.T) {
+	t.Parallel()
+	lines, storm := incidentstest.Cabinets(3500)
+	c := start(t, apitest.Options{Inventory: lines, Replicas: 1})
+	c.Decide(storm, nil)
+	c.Track()
+	id := func(i client.Incident) string { return fmt.Sprint(i.ID) }
+	var want []string
+	for n := range incident.ID(3499) {
+		want = append(want, fmt.Sprint(n+1))
+	}
+	slices.Reverse(want) // They are all alike, so the newest is the worst.
+	for _, order := range []string{"newest", "worst"} {
+		same(t, order, paged(t, c, "/v1/incidents?limit=900&order="+order, id, func(int) {}), want)
+	}
+	same(t, "one node's", paged(t, c, "/v1/incidents?node=n1", id, func(int) {}), want[len(want)-1:])
+}
