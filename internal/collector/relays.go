@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/relayed"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -41,8 +43,41 @@ type relayFeed struct {
 func (c *Collector) newRelayFeed() (*relayFeed, error) {
 	credentials, _ := c.config.Uplink.Credentials.(*identity.Credentials) // A simulation's stand-in is never given a relay.
 	stored, err := readJSON[storedSeats](c.disk, seatsFile, seatsVersion)
-	subscriber := relayed.New(relayed.Config{Host: kafkaHost{c}, Credentials: credentials, Window: c.config.Window, Logger: c.logger, Dial: new(net.Dialer).DialContext})
+	subscriber := relayed.New(relayed.Config{Host: relayHost{kafkaHost{c}}, Credentials: credentials, Window: c.config.Window, Logger: c.logger, Dial: new(net.Dialer).DialContext})
 	return &relayFeed{subscriber, stored, make(chan storedSeats, 1)}, c.disk.setAside(seatsFile, err, c.logger)
+}
+
+// relayHost is a [relayed.Host].
+type relayHost struct{ kafkaHost }
+
+// RestoreStates holds the lock throughout, so that no window closes while a state is unknown that is about to be confirmed.
+func (c relayHost) RestoreStates(lines []string, held []relayed.Recalled) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, name := range lines {
+		if line, tested := c.lineTable.index[name]; tested {
+			c.detector.RecheckStates(line)
+		}
+	}
+	now := c.now()
+	skew := c.skew.follow(measureSkew(now), stepsSince(c.started))
+	for _, recalled := range held {
+		one := []feed.Sample{recalled.Sample}
+		c.route(one)
+		s := &one[0]
+		r, known := s.Route.(*route)
+		if !known || r.generation != c.generation {
+			continue
+		}
+		at := clusterTime(s.Time, now, skew, false)
+		result := c.detector.Recall(int(r.line), &r.stream, detect.Sample{
+			Time: at, Value: s.Value, Word: s.Word, Arrived: c.uptime(), Freshness: s.Freshness, Follows: s.Follows,
+		}, recalled.Replaced)
+		if c.tookState {
+			c.holdIfEarly(s, at, false, detectorOutcomes[result])
+		}
+		c.tookState = false
+	}
 }
 
 // followRelays is called once the test has an assignment's lines. It waits for neither the disk nor the network.
@@ -139,7 +174,7 @@ func (l lateness) all() lags {
 // why returns the reason for which a line is blind, or nothing.
 func (l lateness) why(line string) string {
 	if lag, behind := l.relays[line]; behind {
-		return "its relay " + lag.Relay + " does not answer, or is behind"
+		return "its relay " + lag.Relay + " " + lag.Why
 	}
 	if l.kafka[line] > 0 {
 		return "its samples from Kafka are behind"
@@ -155,6 +190,6 @@ func (l lateness) explain(w io.Writer) {
 }
 
 func (c *Collector) addRelayMetrics(add promauto.Factory) {
-	add.NewGaugeFunc(prometheus.GaugeOpts{Subsystem: "relay", Name: "behind_lines", Help: "Lines that may not be called healthy, because their relays do not answer or are behind."},
+	add.NewGaugeFunc(prometheus.GaugeOpts{Subsystem: "relay", Name: "behind_lines", Help: "Lines that may not be called healthy, because their relays do not answer, are behind, or cannot give all their series."},
 		func() float64 { return float64(len(c.relays.Behind())) })
 }

@@ -202,7 +202,7 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 
 // Drop accounts for samples that a parser passed over.
 func (c *Collector) Drop(problem feed.Problem, n int, detail string) {
-	result := [...]outcome{feed.Malformed: malformed, feed.Unnamed: unnamed, feed.Ignored: ignored, feed.Stale: stale}[problem]
+	result := [...]outcome{feed.Malformed: malformed, feed.Unnamed: unnamed, feed.Ignored: ignored, feed.Stale: stale, feed.Overflow: overflow}[problem]
 	c.account(result, uint64(n), func() string { return detail })
 }
 

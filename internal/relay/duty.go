@@ -66,12 +66,12 @@ func (r *Relay) adopt(told wire.RelayDuty) {
 		s := cmp.Or(gone[listed.StreamID], &stream{readers: map[string]*member{}})
 		r.streams[listed.StreamID] = s
 		delete(gone, listed.StreamID)
-		gained := versions[listed.StreamID] != listed.Version && s.setLines(listed.Lines, &r.shelf)
+		changed := versions[listed.StreamID] != listed.Version && s.setLines(listed.Lines, &r.shelf)
 		if forgot[listed.StreamID] {
 			s.opening = nil
 		}
 		for name, m := range s.readers {
-			if gained || forgot[listed.StreamID] || d.paces[seat{listed.StreamID, name}] == nil || m.valid() != nil {
+			if changed || forgot[listed.StreamID] || d.paces[seat{listed.StreamID, name}] == nil || m.valid() != nil {
 				m.socket.Close()
 			}
 		}

@@ -100,6 +100,9 @@ func (r *Relay) ask(ctx context.Context, client *http.Client, address string) (c
 	}
 	r.hearDistrust(told)
 	r.adopt(told)
+	if len(told.Nodes) == 0 {
+		r.config.Logger.Warn(notListed)
+	}
 	r.config.Logger.Info("assigned", "nodes", len(told.Nodes), "lines", len(r.lineNames()), "collectors", len(r.duty.Load().members))
 	return true, nil
 }

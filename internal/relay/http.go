@@ -25,7 +25,17 @@ func (r *Relay) Handler(feeds collector.Feeds) http.Handler {
 		}
 		collector.ServeNodes(w, r.duty.Load().Nodes)
 	}))
-	return feeds.Guard(guarded, r.metricsHandler(), r.withDuty(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }))
+	return feeds.Guard(guarded, r.metricsHandler(), r.withDuty(r.serveHealth))
+}
+
+const notListed = "this relay is not in the cluster's table, so it feeds nobody: list it with `quorvet relays set`, or stop it"
+
+func (r *Relay) serveHealth(w http.ResponseWriter, _ *http.Request) {
+	if len(r.duty.Load().Nodes) == 0 {
+		http.Error(w, notListed, http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ok")
 }
 
 // withDuty answers 503 until the nodes are known: an empty list would make a poller drop its targets.

@@ -138,7 +138,6 @@ func (r *Relay) round(spare []byte) ([]byte, error) {
 	ends := f.open == nil || len(f.numbers) == 1 && (time.Since(f.begun) > fileFor || f.size > largestFile) && !f.whole.IsZero()
 	if ends {
 		r.commitLocked()
-		r.tidy(time.Now())
 		r.beginEraLocked()
 		signal(j.due)
 	}
@@ -186,17 +185,25 @@ func (r *Relay) copyHeldLocked() {
 	}
 	r.commitLocked() // The values include those samples, so they must come after them.
 	var chunk relayed.Chunk
+	var paces []byte
+	before := new(series)
+	flush := func() {
+		j.add(recordHeld, r.place, chunk.Bytes)
+		j.add(recordPaces, r.place, paces)
+		chunk.Reset()
+		paces, before = paces[:0], new(series)
+	}
 	for start := len(j.unwritten); len(j.uncopied) > 0 && len(j.unwritten)-start < copiedAtOnce; j.uncopied = j.uncopied[1:] {
 		for _, s := range j.uncopied[0].series {
 			s.addHeld(&chunk)
-			s.loggedIn = j.era
-			if len(chunk.Bytes) >= relayed.FullChunk {
-				j.add(recordHeld, r.place, chunk.Bytes)
-				chunk.Reset()
+			paces = s.appendPace(paces, before)
+			s.loggedIn, before = j.era, s
+			if max(len(chunk.Bytes), len(paces)) >= relayed.FullChunk {
+				flush()
 			}
 		}
 	}
-	j.add(recordHeld, r.place, chunk.Bytes)
+	flush()
 	if len(j.uncopied) == 0 {
 		j.uncopied = nil
 	}

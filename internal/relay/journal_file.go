@@ -37,6 +37,8 @@ const (
 	recordHeld
 	// recordForgotten has an entry for each series that was dropped at the start of its node's term.
 	recordForgotten
+	// recordPaces follows a recordHeld, and says when its series were heard from. It has no chunk: see pace.go.
+	recordPaces
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -38,6 +38,9 @@ func (r *Relay) serveMembers(ctx context.Context) error {
 			return nil
 		case <-r.adopted:
 		}
+		if r.duty.Load().Address == "" { // It is not in the table, and has no members.
+			continue
+		}
 		if wanted := r.membersAddress(); wanted != address {
 			stop()
 			serving.Wait()

@@ -41,6 +41,8 @@ type member struct {
 	ping atomic.Pointer[[]byte]
 	// sent is the place up to which it has been sent all.
 	sent uint64
+	// opensThrough is that up to which it is sent samples before the KindHeldEnd.
+	opensThrough uint64
 }
 
 // newConnectPace bounds what a lying member can cost by connecting again and again.
@@ -68,11 +70,15 @@ func (r *Relay) serveMember(ctx context.Context, socket net.Conn, conn *tls.Conn
 	defer cancel()
 	go func() { m.readPings(); cancel() }()
 
-	opened := opening.place
 	if err := m.write(opening.frames); err != nil {
 		return err
 	}
-	if err := r.sendThrough(m, opened); err != nil {
+	if wanted.Version >= relayed.ListsLines {
+		if err := m.write(opening.extras); err != nil {
+			return err
+		}
+	}
+	if err := r.sendThrough(m, m.opensThrough); err != nil {
 		return err
 	}
 	if err := m.write(wire.Frame(relayed.KindHeldEnd, nil)); err != nil {
@@ -101,9 +107,12 @@ func (r *Relay) admit(m *member, who principal.Identity, wanted relayed.Subscrip
 	m.stream.readers[who.Name] = m
 	r.commitLocked()
 	opening := m.stream.open(r.place)
-	m.sent = m.stream.dropped
+	m.sent, m.opensThrough = m.stream.dropped, opening.place
 	if wanted.After <= r.place { // A later one is from a run whose journal is gone.
 		m.sent = min(max(m.sent, wanted.After), opening.place)
+	}
+	if wanted.Version >= relayed.ListsLines { // Members share an opening, so it may be older than what this one has had.
+		m.opensThrough = max(opening.place, min(wanted.After, r.place))
 	}
 	return opening, nil
 }

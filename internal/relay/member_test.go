@@ -93,6 +93,7 @@ func TestAMemberThatNeverReadsHoldsUpNoOther(t *testing.T) {
 func TestLabelsThatKeepChangingAreBounded(t *testing.T) {
 	b := newBench(t, t.TempDir())
 	b.start()
+	b.write(samples("link", 1, "a"))
 	var body strings.Builder
 	for i := range 2 * mostOfLine {
 		fmt.Fprintf(&body, "level,line=a,run=%d value=1 %d\n", i, i+1)
@@ -100,8 +101,18 @@ func TestLabelsThatKeepChangingAreBounded(t *testing.T) {
 	b.write(body.String())
 	b.stop()
 	for _, r := range []*Relay{b.Relay, newBench(t, b.config.Data).Relay} {
-		if r.count != mostOfLine || r.lines["a"].series[0].Labels != "run=1024" {
-			t.Errorf("it holds %d series, from %s on", r.count, r.lines["a"].series[0].Labels)
+		held := r.lines["a"].series
+		if r.count > mostOfLine || r.count <= mostOfLine-evictedAtOnce || held[0].Metric != "link" {
+			t.Fatalf("it holds %d series, from %s on", r.count, held[0].Metric)
+		}
+		for i, s := range held[1:] { // Those that a collector tests stay, and the newest.
+			run := i
+			if i >= mostTested {
+				run = 2*mostOfLine - len(held[1:]) + i
+			}
+			if string(s.Labels) != fmt.Sprint("run=", run) {
+				t.Fatalf("series %d has %s", i, s.Labels)
+			}
 		}
 	}
 }

@@ -56,7 +56,7 @@ func (r *Relay) account(what outcome, n int, example string) {
 
 // Drop implements feed.Sink.
 func (r *Relay) Drop(problem feed.Problem, n int, detail string) {
-	r.account([...]outcome{feed.Malformed: malformed, feed.Unnamed: unnamed, feed.Ignored: ignored, feed.Stale: ignored}[problem], n, detail)
+	r.account([...]outcome{feed.Malformed: malformed, feed.Unnamed: unnamed, feed.Ignored: ignored, feed.Stale: ignored, feed.Overflow: overflow}[problem], n, detail)
 }
 
 func (r *Relay) metricsHandler() http.Handler {
@@ -76,6 +76,8 @@ func (r *Relay) metricsHandler() http.Handler {
 	}
 	add.NewCounterFunc(prometheus.CounterOpts{Name: "failed_connections_total", Help: "Collectors' connections that were refused, or failed."},
 		func() float64 { return float64(r.counts.ended.Load()) })
+	add.NewCounterFunc(prometheus.CounterOpts{Name: "evicted_series_total", Help: "Series that were dropped for want of room, and may not have been dead."},
+		func() float64 { return float64(r.evicted.Load()) })
 	gauge("series", "Series whose last values are held.", func() int { return r.count })
 	gauge("queue_bytes", "Samples that are kept for collectors that are away.", func() int { return r.queued })
 	gauge("seats", "Seats that it should feed.", func() int { return len(cmp.Or(r.duty.Load(), new(duty)).paces) })

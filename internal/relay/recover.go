@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -15,6 +16,10 @@ import (
 func (r *Relay) openJournal() (*journal, error) {
 	dir := filepath.Join(r.config.Data, journalFolder)
 	j := &journal{due: make(chan struct{}, 1), ended: make(chan struct{}), era: 1, files: files{dir: dir, sync: (*os.File).Sync}}
+	// The first format lacks only some kinds of records.
+	if err := os.Rename(filepath.Join(r.config.Data, "journal-1"), dir); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
 	if err := errors.Join(os.MkdirAll(dir, 0o700), durable.SyncDir(r.config.Data)); err != nil {
 		return nil, err
 	}
@@ -43,19 +48,23 @@ type replay struct {
 }
 
 func (p *replay) take(kind recordKind, place uint64, chunk []byte) error {
+	if kind == recordPaces {
+		return readPaces(chunk, p.series)
+	}
+	arrived := time.Duration(place)
 	err := relayed.ReadChunk(chunk, func(e *relayed.Entry) {
 		s := p.series[e.Series]
 		if (s == nil || s.line == nil) && e.Definition != nil {
-			s = p.define(e.Series, *e.Definition)
+			s = p.define(e.Series, *e.Definition, secondOf(arrived))
 		}
 		switch {
 		case s == nil || s.line == nil:
 		case kind == recordForgotten:
 			p.drop(s)
 		case kind == recordSamples:
-			p.passOnLocked(s, e)
+			p.passOnLocked(s, e, arrived)
 		default:
-			s.note(e)
+			s.restore(e)
 		}
 	})
 	p.seal(max(place, p.place))
@@ -63,10 +72,12 @@ func (p *replay) take(kind recordKind, place uint64, chunk []byte) error {
 	return err
 }
 
-func (p *replay) define(number uint64, d relayed.Definition) *series {
+// define never refuses a series, since its samples were confirmed. Those that were dropped to make room for it are dropped again.
+func (p *replay) define(number uint64, d relayed.Definition, now second) *series {
 	if earlier := p.lines[d.Line].find(d); earlier != nil { // It had been dropped, and this one took its place.
 		p.drop(earlier)
 	}
-	p.series[number], p.lastNumber = p.add(number, d), max(p.lastNumber, number)
+	p.makeRoom(p.lines[d.Line], now)
+	p.series[number], p.lastNumber = p.add(number, d, now), max(p.lastNumber, number)
 	return p.series[number]
 }

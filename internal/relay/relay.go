@@ -2,7 +2,8 @@
 //
 // A write is parsed by the collectors' own feeds. Each sample then goes three ways, under one lock:
 //
-//   - Into its series, which holds its last few values (series.go). A member gets those whenever it connects, so no state that is sent on change is lost.
+//   - Into its series, which holds its last few values (values.go). A member gets those whenever it connects, so no state that is sent on change is lost.
+//     A series is kept until something shows that it is dead (dead.go).
 //   - Into the queue of its committee's stream (stream.go). All members read the same bytes, each at its own pace (member.go), so none holds up another.
 //   - Into the journal (journal.go). The write is confirmed once that is synced, and a restart reads it back.
 //
@@ -45,7 +46,6 @@ type Relay struct {
 	config  Config
 	journal *journal
 	counts  counts
-	began   time.Time
 	// asked is closed once every aggregator has been tried for the duty, or one has given it.
 	asked chan struct{}
 	// duty is nil until it has had one.
@@ -65,8 +65,9 @@ type Relay struct {
 
 // New returns a relay with what its data folder holds.
 func New(config Config) (*Relay, error) {
-	r := &Relay{config: config, began: time.Now(), asked: make(chan struct{}), adopted: make(chan struct{}, 1), rejected: make(chan struct{}, 1)}
-	r.shelf = shelf{lines: map[string]*line{}, lastNumber: uint64(time.Now().UnixMicro())}
+	r := &Relay{config: config, asked: make(chan struct{}), adopted: make(chan struct{}, 1), rejected: make(chan struct{}, 1)}
+	r.lines, r.bases, r.lastNumber = map[string]*line{}, map[*series]float64{}, uint64(time.Now().UnixMicro())
+	r.evictionWarning.Interval = warnEvery
 	r.queue = queue{streams: map[wire.StreamID]*stream{}}
 	config.Credentials.Pinned, config.Credentials.Ended = r.pinned, r.ended
 	if err := r.recallDuty(); err != nil {
@@ -84,16 +85,19 @@ func (r *Relay) Run(ctx context.Context) error {
 	group.Go(func() error { r.followDuty(ctx); return nil })
 	group.Go(func() error { r.keepJournal(ctx); return nil })
 	group.Go(func() error { r.awaitFirstAnswer(ctx); return r.serveMembers(ctx) })
-	group.Go(func() error {
-		for clock.Sleep(ctx, time.Second) == nil {
-			r.mu.Lock()
-			r.trim(time.Now())
-			r.dropOpenings(time.Now())
-			r.mu.Unlock()
-		}
-		return nil
-	})
+	group.Go(func() error { r.keepTidy(ctx); return nil })
 	return group.Wait()
+}
+
+// keepTidy frees what is no longer needed, until ctx ends.
+func (r *Relay) keepTidy(ctx context.Context) {
+	for clock.Sleep(ctx, time.Second) == nil {
+		r.mu.Lock()
+		r.trim(time.Now())
+		r.dropOpenings(time.Now())
+		r.mu.Unlock()
+		r.tidySome(secondOf(unixNow()))
+	}
 }
 
 // signal never waits: one that is pending stands for any number.

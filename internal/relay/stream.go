@@ -56,6 +56,8 @@ type frame struct {
 // An opening is what a connection begins with: the stream's series and their values, as of some place.
 type opening struct {
 	frames []byte
+	// extras is for the members that know relayed.ListsLines.
+	extras []byte
 	place  uint64
 	made   time.Time
 }
@@ -119,36 +121,43 @@ func (s *stream) open(place uint64) *opening {
 		return s.opening
 	}
 	o := &opening{place: place, made: time.Now()}
-	var chunk relayed.Chunk
-	flush := func() {
-		o.frames = append(o.frames, wire.Frame(relayed.KindHeld, chunk.Bytes)...)
-		chunk.Reset()
-	}
-	for _, l := range s.lines {
-		for _, one := range l.series {
-			one.addHeld(&chunk)
-			if len(chunk.Bytes) >= relayed.FullChunk {
-				flush()
-			}
-		}
-	}
-	flush()
+	o.frames = s.appendHeld(nil, relayed.KindHeld)
+	o.extras = s.appendHeld(relayed.LinesFrames(s.names), relayed.KindReplaced)
 	s.opening = o
 	return o
 }
 
-// setLines reports whether the stream has gained series, which its members know nothing of.
-func (s *stream) setLines(names []string, h *shelf) (gained bool) {
+// appendHeld adds the frames of one kind, KindHeld or KindReplaced.
+func (s *stream) appendHeld(frames []byte, kind wire.Kind) []byte {
+	var chunk relayed.Chunk
+	for _, l := range s.lines {
+		for _, one := range l.series {
+			if one.replaced != (kind == relayed.KindReplaced) {
+				continue
+			}
+			one.addHeld(&chunk)
+			if len(chunk.Bytes) >= relayed.FullChunk {
+				frames = append(frames, wire.Frame(kind, chunk.Bytes)...)
+				chunk.Reset()
+			}
+		}
+	}
+	return append(frames, wire.Frame(kind, chunk.Bytes)...)
+}
+
+// setLines reports whether they have changed. The members must then be told, since each calls only those lines healthy.
+func (s *stream) setLines(names []string, h *shelf) (changed bool) {
+	if slices.Equal(names, s.names) {
+		return false
+	}
 	for _, l := range s.lines {
 		h.leave(l, s)
 	}
 	s.lines = make([]*line, len(names))
 	for i, name := range names {
 		s.lines[i] = h.enter(name, s)
-		_, had := slices.BinarySearch(s.names, name)
-		gained = gained || !had && len(s.lines[i].series) > 0
 	}
 	s.names = names
 	s.opening = nil
-	return gained
+	return true
 }

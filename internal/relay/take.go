@@ -13,14 +13,14 @@ import (
 // Ready implements feed.Sink.
 func (r *Relay) Ready() bool { return r.duty.Load() != nil && !r.stopped.Load() }
 
-// CatalogueBytes implements feed.Large. It has room for about a million series.
-func (*Relay) CatalogueBytes() int { return 320 << 20 }
+// MostSeries implements feed.Large.
+func (*Relay) MostSeries() int { return mostSeries }
 
 // Take implements feed.Sink. It judges no sample: that is for each member, by its own config and the cluster's clock.
 func (r *Relay) Take(samples []feed.Sample, _ bool, receipt *feed.Receipt) {
 	var counts [outcomeCount]int
 	var examples [outcomeCount]*feed.Sample
-	now := r.seconds()
+	now := unixNow()
 	r.mu.Lock()
 	if receipt.Keep == nil {
 		receipt.Keep = r.keeper(r.place + 1)
@@ -39,25 +39,29 @@ func (r *Relay) Take(samples []feed.Sample, _ bool, receipt *feed.Receipt) {
 	}
 	if s := examples[overflow]; s != nil {
 		receipt.Lost += counts[overflow]
-		receipt.Why = fmt.Sprintf("line %.80q, metric %.80q (a relay holds at most %d series)", s.Line, s.Metric, mostSeries)
+		receipt.Why = fmt.Sprintf("line %.80q, metric %.80q (a relay holds at most %d series, and %d of one line)", s.Line, s.Metric, mostSeries, mostOfLine)
 		r.account(overflow, counts[overflow], receipt.Why)
 	}
 }
 
-func (r *Relay) takeLocked(sample *feed.Sample, receipt *feed.Receipt, now uint32) outcome {
+func (r *Relay) takeLocked(sample *feed.Sample, receipt *feed.Receipt, now time.Duration) outcome {
 	s, _ := sample.Route.(*series)
 	if s == nil || s.line == nil {
-		s = r.find(sample.Series)
+		s = r.find(sample, secondOf(now))
 		sample.Route = s
 	}
-	if s == nil && r.count >= mostSeries {
+	if s == nil {
+		if l := r.lines[sample.Line]; l == nil || l.streams == nil {
+			return unassigned
+		}
 		return overflow
-	} else if s == nil {
-		return unassigned
 	}
 	e := relayed.Entry{Series: s.number, At: dateOf(sample, receipt), Value: sample.Value, Word: sample.Word[:min(len(sample.Word), longestWord)]}
-	s.taken = now
-	r.passOnLocked(s, &e)
+	if s.Summed {
+		e.Value += r.bases[s]
+	}
+	s.heardInRun = true
+	r.passOnLocked(s, &e, now)
 	r.logLocked(s, &e)
 	if s.line.streams == nil {
 		return unassigned
@@ -85,15 +89,15 @@ func dateOf(sample *feed.Sample, receipt *feed.Receipt) int64 {
 }
 
 // passOnLocked gives a sample to its series and its streams.
-func (r *Relay) passOnLocked(s *series, e *relayed.Entry) {
+func (r *Relay) passOnLocked(s *series, e *relayed.Entry, arrived time.Duration) {
 	e.Definition = nil
-	if s.held == 0 { // Members that connect later get it with the held values.
+	if s.count == 0 || s.replaced { // Members that connect later get it with the held values.
 		e.Definition = &s.Definition
 	}
 	for _, to := range s.line.streams {
 		r.enqueue(to, e)
 	}
-	s.note(e)
+	s.take(e, arrived)
 }
 
 func (r *Relay) logLocked(s *series, e *relayed.Entry) {

@@ -19,12 +19,9 @@ const (
 	firstAnswerWithin = answerTimeout + askEvery
 )
 
-// seconds counts from 1 at the relay's start.
-func (r *Relay) seconds() uint32 { return 1 + uint32(time.Since(r.began)/time.Second) }
-
 // forgetEarlierTermsLocked drops the series of the nodes whose terms are new, and returns the streams that have lost any.
 func (r *Relay) forgetEarlierTermsLocked(before, told wire.RelayDuty) map[wire.StreamID]bool {
-	now, forgot := r.seconds(), map[wire.StreamID]bool{}
+	now, forgot := secondOf(unixNow()), map[wire.StreamID]bool{}
 	isNew := make([]bool, len(told.Nodes))
 	for at, node := range told.Nodes {
 		isNew[at] = told.Terms[node] != before.Terms[node]
@@ -40,7 +37,7 @@ func (r *Relay) forgetEarlierTermsLocked(before, told wire.RelayDuty) map[wire.S
 			}
 			forgot[listed.StreamID] = true // A line that moves is in two streams, so the other may have dropped its series.
 			for _, s := range slices.Clone(l.series) {
-				if s.taken == 0 || time.Duration(now-s.taken)*time.Second > heardWithin {
+				if !s.heardInRun || now.since(s.heard) > heardWithin {
 					r.drop(s)
 					r.forgotten = append(r.forgotten, s.number)
 				}
@@ -56,22 +53,27 @@ func (r *Relay) logForgotten() error {
 		return nil
 	}
 	r.mu.Lock()
-	r.commitLocked()
-	r.seal(r.place + 1)
-	place := r.place
-	for numbers := range slices.Chunk(r.forgotten, relayed.FullChunk/16) {
-		var chunk relayed.Chunk
-		for _, number := range numbers {
-			chunk.Add(&relayed.Entry{Series: number})
-		}
-		r.journal.add(recordForgotten, place, chunk.Bytes)
-	}
+	place := r.logDroppedLocked(r.forgotten)
 	r.mu.Unlock()
 	err := r.awaitDisk(place, place)
 	if err == nil {
 		r.forgotten = nil
 	}
 	return err
+}
+
+// logDroppedLocked has the journal drop some series too, and returns the place of that.
+func (r *Relay) logDroppedLocked(all []uint64) (place uint64) {
+	r.commitLocked()
+	r.seal(r.place + 1)
+	for numbers := range slices.Chunk(all, relayed.FullChunk/16) {
+		var chunk relayed.Chunk
+		for _, number := range numbers {
+			chunk.Add(&relayed.Entry{Series: number})
+		}
+		r.journal.add(recordForgotten, r.place, chunk.Bytes)
+	}
+	return r.place
 }
 
 // awaitFirstAnswer keeps a relay that was down from serving the states of an earlier term. It cannot wait for good, since the cluster may be out.

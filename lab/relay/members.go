@@ -57,9 +57,10 @@ func (m member) Take(samples []feed.Sample, _ bool, _ *feed.Receipt) {
 	m.arrivals.add(time.Since(samples[0].Time), len(samples))
 }
 
-func (member) OnChange(*feed.Series) bool { return false }
-func (member) ForgetStates([]string)      {}
-func (member) Now() time.Time             { return time.Now() }
+func (member) OnChange(*feed.Series) bool                 { return false }
+func (member) ForgetStates([]string)                      {}
+func (member) RestoreStates([]string, []relayed.Recalled) {}
+func (member) Now() time.Time                             { return time.Now() }
 
 func credentialsOf(r *rig, name string) *identity.Credentials {
 	return must.Get(identity.Load(folder.CollectorDir(r.Dir, name)))

@@ -57,11 +57,11 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request) (body []byte, _ 
 	}
 	head := s.Head()
 	relay := head.Relays.Table.Named(name)
-	switch {
-	case s.Revoked(who):
+	if s.Revoked(who) {
 		return nil, wire.Refuse(0, http.StatusForbidden, "relay %q is revoked", name)
-	case relay == nil:
-		return nil, wire.Refuse(0, http.StatusForbidden, "%v", NotListed(name))
+	}
+	if relay == nil { // It is told that it has no nodes. After a refusal it would go on with its last, and have them polled for good.
+		relay = &relays.Relay{Name: name}
 	}
 	var held []uint64
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, mostHeld)).Decode(&held); err != nil {

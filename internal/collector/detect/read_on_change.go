@@ -103,6 +103,9 @@ func (d *Detector) WatchStates(watch func(*StateChange)) { d.watchStates = watch
 
 // takeState is deliver for such a state. The sample may have been refused already.
 func (d *Detector) takeState(line int, st *Stream, one stream.Sample, s Sample, refusal Outcome) Outcome {
+	if s.held && !d.isNews(st.ref, one) {
+		s.Freshness = stream.ReadBack
+	}
 	result, changed := d.changeState(st, one, s, refusal)
 	var change *StateChange
 	if changed {
@@ -122,6 +125,9 @@ func (d *Detector) takeState(line int, st *Stream, one stream.Sample, s Sample, 
 func (d *Detector) changeState(st *Stream, one stream.Sample, s Sample, result Outcome) (_ Outcome, changed bool) {
 	_, o := d.bound(st.ref)
 	before, was := o.Source.Newest, *o.rare()
+	if result == Taken && s.held && one == before {
+		result = Late
+	}
 	if result == Taken {
 		result = d.deliver(st, one, s)
 	}
@@ -132,6 +138,9 @@ func (d *Detector) changeState(st *Stream, one stream.Sample, s Sample, result O
 		own.Previous = stream.Sample{}
 	} else if newest != before {
 		own.Previous = before
+	}
+	if one == newest && result != Ignored { // Another poller may confirm it with the device's own stamp.
+		own.Unknown = false
 	}
 	refused, backdated := result == Early || result == Full || math.IsNaN(one.Value), one.Time < newest.Time
 	setBack := d.inFuture(newest.Time) && !d.inFuture(one.Time)
@@ -213,6 +222,11 @@ func (o *binding) onChange(m *metric) bool {
 	return m.config.OnChange && o.rare().Repeats < pollRepeats
 }
 
+// stoppedBy reports whether a state that proved to be polled has missed its polls by some time.
+func (o *binding) stoppedBy(at int64) bool {
+	return o.rare().Repeats == pollRepeats && at-o.Source.Newest.Time > stoppedPolls*o.rare().Gap
+}
+
 // feedState is feed for such a state. A device stamps it with the time of its last change, so the newest counts however old it is.
 // An old one that has been superseded shows only whether the link has ever worked.
 func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness) Outcome {
@@ -220,6 +234,9 @@ func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness)
 	last, own, at := o.Source.Newest, o.editRare(), s.Time
 	if own.Settled == 0 { // It is new, or was saved by a release that did not note acceptances.
 		own.Settled = max(1, last.Time)
+	}
+	if own.Replaced && s.Time <= last.Time { // A repeated write must not bring back a fault that has ended under other labels.
+		return Taken
 	}
 	open := d.present()
 	if freshness != stream.Fresh && s.Time < open-int64(wire.AcceptanceLife) && m.role == linkState && m.failure(s.Value) > 0 { // The cluster may have forgotten that this was accepted.
@@ -299,7 +316,7 @@ func (d *Detector) withHeldStates(b *batch, id MetricID, samples []sample) []sam
 		if again.offset != 0 && !isNew(again.offset) && o.onChange(m) { // The line's other metrics come later than its states do.
 			again.offset = uint32(b.start>>at.shift-b.origin) + 1
 		}
-		stopped := o.rare().Replaced || o.rare().Repeats == pollRepeats && at.timeOf(again)-o.Source.Newest.Time > stoppedPolls*o.rare().Gap
+		stopped := o.rare().Replaced || o.stoppedBy(at.timeOf(again))
 		if known && !o.unsure() && !isNew(sent[slot]) && isNew(again.offset) && !stopped {
 			samples = append(samples, again)
 		}

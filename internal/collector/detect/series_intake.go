@@ -92,6 +92,8 @@ type Sample struct {
 	Freshness stream.Freshness
 	// Follows, if set, is the later time of a sample that was sent before this one, which is read back.
 	Follows int64
+	// held says that a relay has held it, so the test may have had it before: see read_recalled.go.
+	held bool
 }
 
 // Take is Observe for a sample with labels. It decides which of the line's series the sample is of, as package stream describes.
@@ -142,12 +144,12 @@ func (d *Detector) takeOwn(line int, st *Stream, s Sample) Outcome {
 	if math.IsNaN(s.Value) && !d.knows(st.Metric) && !d.givesOnChange(st.Metric, st.Labels) { // Its name may be as malformed as the rest.
 		return Ignored
 	}
-	if s.Freshness == stream.ReadBack && !d.givesOnChange(st.Metric, st.Labels) {
+	if (s.Freshness == stream.ReadBack || s.held) && !d.givesOnChange(st.Metric, st.Labels) {
 		d.noteSkipped(line, st, at)
 		return Late
 	}
 	result := d.admit(line, st, stream.Sample{Time: at, Value: s.Value}, s, refusal)
-	if s.Freshness != stream.ReadBack {
+	if noNews := s.held && result == Late; s.Freshness != stream.ReadBack && !noNews {
 		d.noteOutcome(line, st, stream.Sample{Time: at, Value: s.Value}, result)
 	}
 	return result
@@ -206,7 +208,7 @@ func (d *Detector) deliver(st *Stream, one stream.Sample, s Sample) Outcome {
 	switch m, o := d.bound(st.ref); {
 	case !o.Claimed:
 		return d.claim(st, one, s.Arrived)
-	case m.config.OnChange && (o.fedBy(st) || st.id.SameLeaf(*o.Source.Identity)):
+	case m.config.OnChange && (o.fedBy(st) || st.id.SameLeaf(*o.Source.Identity) || s.held && o.recalls(m, st, one)):
 		return d.feedState(st.ref, one, s.Freshness)
 	case !o.fedBy(st):
 		return d.contend(st, one, s.Arrived)

@@ -3,10 +3,12 @@ package detect
 import (
 	"cmp"
 	"slices"
+
+	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
 // A state that is sent on change never stops, so its own samples cannot show whether a series under other labels
-// replaces it or runs beside it. Its line's polled metrics can: it is replaced while one of them has had the same change of labels.
+// replaces it or runs beside it. Its line's polled metrics can: it is replaced once one of them has had the same change of labels.
 
 // reviewReplaced follows each window, for such a state that has siblings.
 func (d *Detector) reviewReplaced(r ref, siblings []ref) {
@@ -18,6 +20,9 @@ func (d *Detector) reviewReplaced(r ref, siblings []ref) {
 			return polled.metric != r.metric && witness.Source.Relabelled(o.Source.Rest, its.Source.Rest)
 		})
 	})
+	if heir < 0 && o.rare().Replaced && d.staysReplaced(r, siblings) {
+		return
+	}
 	o.editRare().Rivalled = heir < 0 && d.rivalled(r, siblings)
 	if (heir >= 0) == o.rare().Replaced {
 		return
@@ -31,6 +36,19 @@ func (d *Detector) reviewReplaced(r ref, siblings []ref) {
 	}
 	s.forget()
 	s.Retired = true
+}
+
+// staysReplaced is for when the polled metrics have gone on to yet other labels. The state is not revived until it is sent again, or they return to its own.
+func (d *Detector) staysReplaced(r ref, siblings []ref) bool {
+	m, o := d.bound(r)
+	return slices.ContainsFunc(siblings, func(other ref) bool {
+		its := &m.bindings[other.slot].Source
+		follows := other != r && its.Part == o.Source.Part && its.Newest.Time >= o.Source.Newest.Time
+		return follows && !slices.ContainsFunc(d.index[o.Line].refs, func(polled ref) bool {
+			theirs, witness := d.bound(polled)
+			return !theirs.config.OnChange && stream.SameChange(witness.Source.Rest, its.Rest, o.Source.Rest, its.Rest)
+		})
+	})
 }
 
 // rivalled reports whether the series under a link's declared labels have come one after another, and the last contradicts this one.

@@ -69,6 +69,7 @@ const (
 	Unnamed                  // no label names the line, or none the metric
 	Ignored                  // no reading of a line: a stale marker, a poller's bookkeeping
 	Stale                    // too old to speak of the present, in a stream that is behind
+	Overflow                 // the parser had no room for what it knew of a series
 )
 
 // A Sink receives what the parsers find. It must be safe for concurrent use.
@@ -85,8 +86,8 @@ type Sink interface {
 
 // A Large sink takes more series than a collector has.
 type Large interface {
-	// CatalogueBytes is the memory in which the parsers may remember them.
-	CatalogueBytes() int
+	// MostSeries is how many the parsers must be able to remember.
+	MostSeries() int
 }
 
 // Labels that every Influx point has, besides its tags.

@@ -43,9 +43,9 @@ type receiver struct {
 // Register adds the endpoints of Influx 1, Influx 2, Prometheus remote write and OTLP to mux.
 func Register(mux *http.ServeMux, naming Naming, sink Sink) {
 	rc := &receiver{sink: sink, turns: turns{senders: map[netip.Addr]*sender{}}}
-	rc.batch = batch{sink: sink, catalogue: catalogue{naming: naming}}
+	rc.batch = batch{sink: sink, catalogue: catalogue{naming: naming, most: mostSeries}}
 	if large, ok := sink.(Large); ok {
-		rc.batch.room = large.CatalogueBytes()
+		rc.batch.most = large.MostSeries()
 	}
 
 	mux.HandleFunc("POST /write", answer(rc.influx))

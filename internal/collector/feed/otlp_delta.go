@@ -12,8 +12,8 @@ import (
 // so that the test sees the same running total as from a cumulative sum, whatever a profile or the config declares.
 
 const (
-	// maxTotals bounds their memory, to some 130 MiB. Past it all start again from zero, as counters may.
-	maxTotals = 1 << 19
+	// Totals that have stopped are dropped whenever their number has grown by a quarter, and by fewTotals.
+	fewTotals = 1 << 14
 	// longestGap is the most missing points that are made up for. The test takes no rate across more.
 	longestGap = 8
 	// remembered is how many of its newest points a total can tell from their retries.
@@ -51,23 +51,51 @@ type total struct {
 }
 
 // totals are kept by a series' names and labels, so they outlast the catalogue and do not depend on the attributes' order.
-type totals map[uint64]*total
+type totals struct {
+	byKey map[uint64]*total
+	// kept is how many outlasted the last sweep.
+	kept int
+}
 
-func (ts *totals) of(s *Series) *total {
+// totalOf returns a series' total, and the series to add its samples to.
+// A total that has been dropped begins again at zero under a new series, which the sink joins to the old by its Sum.
+func (p *otlpParser) totalOf(s *Series) (*total, *Series) {
 	key := extend(extend(extend(0, []byte(s.Line)), []byte(s.Metric)), []byte(s.Labels))
-	t := (*ts)[key]
+	t := p.totals.byKey[key]
 	if t == nil {
-		if *ts == nil || len(*ts) == maxTotals {
-			*ts = totals{}
-		}
+		p.makeRoomForTotal()
 		t = new(total)
-		(*ts)[key] = t
+		p.totals.byKey[key] = t
+		if s.Sum != nil {
+			s = p.renew(s)
+		}
 	}
-	return t
+	return t, s
+}
+
+func (p *otlpParser) makeRoomForTotal() {
+	ts, most := &p.totals, max(p.most, mostSeries)
+	if ts.byKey == nil {
+		ts.byKey = map[uint64]*total{}
+	}
+	if len(ts.byKey) < min(most, ts.kept+max(ts.kept/4, fewTotals)) {
+		return
+	}
+	live := make(map[uint64]*total, ts.kept)
+	for key, t := range ts.byKey {
+		if p.arrived.Sub(t.moved) < max(idleFor, longestGap*min(time.Duration(t.length), 24*time.Hour)) {
+			live[key] = t
+		}
+	}
+	if len(live) > most-most/8 {
+		p.sink.Drop(Overflow, 1, fmt.Sprintf("there are %d delta sums, so their totals begin again: send fewer, or send them as cumulative", len(live)))
+		clear(live)
+	}
+	ts.byKey, ts.kept = live, len(live)
 }
 
 func (p *otlpParser) delta(s *Series, m *otlpMetric, pt otlpPoint) {
-	t := p.totals.of(s)
+	t, s := p.totalOf(s)
 	if pt.end != 0 {
 		t.undoWrongDate(pt, p.arrived)
 	}
@@ -82,9 +110,10 @@ func (p *otlpParser) delta(s *Series, m *otlpMetric, pt otlpPoint) {
 		t.opening = pt.end
 		p.reject(Ignored, m, "a delta does not follow on from the last, as after a restart, so it may have counted for longer than it says")
 	case pt.end > t.ends[0]:
+		continued := !t.moved.IsZero()
 		sum := t.add(pt, p.arrived)
 		if s.Sum == nil {
-			s.Sum = &stream.Sum{Rate: t.rate, Rated: t.length > 0}
+			s.Sum = &stream.Sum{Rate: t.rate, Rated: t.length > 0, Continued: continued}
 		}
 		p.add(s, time.Unix(0, pt.end), sum, "")
 	case t.addOvertaken(pt): // The test sees it with the next two points.

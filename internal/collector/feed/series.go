@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/collector/stream"
@@ -52,11 +53,15 @@ type dropped struct {
 	why     string
 }
 
-// A catalogue starts afresh once it takes catalogueBytes, so that labels which
-// change with every write cannot fill the memory. It holds some 250,000 series.
+// A catalogue is swept whenever it has grown by catalogueBytes, so that labels which change with every write cannot fill the memory.
+// The series that are in use stay, since the sink keeps with each what it knows of its pollers.
 const (
 	catalogueBytes = 64 << 20
 	entryBytes     = 200
+	// mostSeries is what a collector can test. Series may take largeEntry bytes on average.
+	mostSeries, largeEntry = 1 << 20, 512
+	// idleFor is more than the time between any two polls.
+	idleFor = time.Hour
 )
 
 // A catalogue holds the series seen so far.
@@ -66,9 +71,12 @@ type catalogue struct {
 	subjects map[string]*Subject // by line
 	names    map[Name]*Name
 	bytes    int
-	room     int // of a [Large] sink
 	sorted   int // labels of the series that are new in this write
 	last     *Series
+	// most is how many series may outlast a sweep, and kept the bytes of those that did.
+	most, kept int
+	// marked is when the series last had their next cleared. One that has a next has been sent since.
+	marked time.Time
 }
 
 var seed = maphash.MakeSeed()
@@ -94,8 +102,8 @@ func (c *catalogue) enter(key uint64, ls labels) *Series {
 	if s := c.find(key); s != nil {
 		return s
 	}
-	if c.byKey == nil || c.bytes > max(catalogueBytes, c.room) {
-		*c = catalogue{naming: c.naming, room: c.room, sorted: c.sorted, byKey: map[uint64]*Series{}, subjects: map[string]*Subject{}, names: map[Name]*Name{}, last: new(Series)}
+	if c.byKey == nil || c.bytes-c.kept > max(catalogueBytes, c.kept/4) {
+		c.sweep(time.Now())
 	}
 	s := &Series{key: key}
 	if refusal := c.name(s, ls); refusal != nil {
@@ -104,6 +112,44 @@ func (c *catalogue) enter(key uint64, ls labels) *Series {
 	}
 	c.byKey[key], c.last.next, c.last = s, s, s
 	c.bytes += entryBytes
+	return s
+}
+
+// sweep keeps only the series that the sink has a route for, and that are still sent. If those are too many it keeps none.
+func (c *catalogue) sweep(now time.Time) {
+	all := c.byKey
+	c.byKey, c.subjects, c.names, c.last = map[uint64]*Series{}, map[string]*Subject{}, map[Name]*Name{}, new(Series)
+	c.bytes, c.kept = 0, 0
+	if c.most == 0 {
+		return
+	}
+	due := now.Sub(c.marked) > idleFor
+	for key, s := range all {
+		if s.Route != nil && (s.next != nil || !due) {
+			c.byKey[key] = s
+			c.bytes += entryBytes + len(s.Line) + len(s.Labels) + len(s.Metric)
+		}
+		if s.next != nil { // No series that stays may hold on to one that goes.
+			s.next = s
+		}
+		if due {
+			s.next = nil
+		}
+	}
+	if due {
+		c.marked = now
+	}
+	if len(c.byKey) > c.most || c.bytes > c.most*largeEntry {
+		c.byKey, c.bytes = map[uint64]*Series{}, 0
+	}
+	c.kept = c.bytes
+}
+
+// renew returns a series in place of one that the sink must not take to go on.
+func (c *catalogue) renew(old *Series) *Series {
+	s := &Series{Subject: old.Subject, Name: old.Name, key: old.key}
+	old.key = ^old.key // so that the series before it no longer expects it
+	c.byKey[s.key], c.last = s, s
 	return s
 }
 

@@ -5,7 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
-	"fmt"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -22,7 +22,7 @@ const (
 	silentFor = 6 * time.Second
 	// After a connection has failed, the pause doubles from the first of these to the second.
 	shortestPause, longestPause = 50 * time.Millisecond, time.Second
-	// A relay ends its connections whenever it gains a line, so one that had caught up is replaced at once.
+	// A relay ends its connections whenever its lines change, so one that had caught up is replaced at once.
 	// A relay may lie, so that happens at most quickReturns times in a row, and then once in each longestPause.
 	quickReturns = 4
 	// warnAfter lets a relay hear of an edit a little later than its members.
@@ -50,30 +50,29 @@ func (b *backOff) after(now time.Time, wanted, caughtUp bool) time.Duration {
 }
 
 func (s *Subscriber) keepReading(ctx context.Context, sub *subscription) {
-	warning, pace, backOff := rate.Sometimes{Interval: time.Minute}, newPace(), newBackOff()
+	warning, in, backOff := rate.Sometimes{Interval: time.Minute}, newIntake(s.Host), newBackOff()
 	for worked := time.Now(); ctx.Err() == nil; {
 		connection, hangUp := context.WithCancelCause(ctx)
 		s.mu.Lock()
 		sub.hangUp = func() { hangUp(errHungUp) }
-		in := newIntake(s.Host, sub, sub.lines, pace)
+		in.begin(sub.lines, maps.Clone(sub.lacking), sub.reconfigured)
 		s.mu.Unlock()
-		err := s.read(connection, in)
-		wanted := connection.Err() != nil
+		err := s.read(connection, sub, in)
+		wanted, caughtUp := connection.Err() != nil, in.opening == nil
 		hangUp(nil)
-		if wanted || in.current {
+		if wanted || caughtUp {
 			worked = time.Now()
 		} else if time.Since(worked) > warnAfter {
 			warning.Do(func() {
 				s.Logger.Warn("cannot read from a relay, so its lines are blind", "relay", sub.Name, "address", sub.Address, "error", err)
 			})
 		}
-		_ = clock.Sleep(ctx, backOff.after(time.Now(), wanted, in.current)) // The loop ends with ctx.
+		_ = clock.Sleep(ctx, backOff.after(time.Now(), wanted, caughtUp)) // The loop ends with ctx.
 	}
 }
 
 // read takes one connection's frames.
-func (s *Subscriber) read(ctx context.Context, in *intake) error {
-	sub := in.subscription
+func (s *Subscriber) read(ctx context.Context, sub *subscription, in *intake) error {
 	dialling, stop := context.WithTimeout(ctx, silentFor/2)
 	defer stop()
 	socket, err := s.Dial(dialling, "tcp", sub.Address)
@@ -85,7 +84,7 @@ func (s *Subscriber) read(ctx context.Context, in *intake) error {
 	context.AfterFunc(ctx, func() { socket.Close() })
 	conn := tls.Client(socket, s.Credentials.ToRelayTLS(Protocol, relays.Identity(sub.Name).Name, sub.Key))
 	_ = conn.SetReadDeadline(time.Now().Add(silentFor))
-	if _, err := conn.Write(Subscription{sub.StreamID, sub.after}.Frame()); err != nil {
+	if _, err := conn.Write(Subscription{sub.StreamID, in.after, ListsLines}.Frame()); err != nil {
 		return err
 	}
 	go s.ping(ctx, conn)
@@ -94,24 +93,33 @@ func (s *Subscriber) read(ctx context.Context, in *intake) error {
 		if err != nil {
 			return err
 		}
-		switch kind {
-		case KindHeld:
-			err = in.hold(ctx, body)
-		case KindSamples:
-			err = in.take(ctx, body)
-		case KindHeldEnd:
-			in.restoreStates()
-		case KindPing:
-			if len(body) == 8 && in.current {
-				sub.caughtUp.Store(int64(min(time.Duration(binary.BigEndian.Uint64(body)), s.uptime())))
-			}
-		default:
-			err = fmt.Errorf("a frame of unknown kind %d", kind)
+		if kind != KindPing {
+			err = in.frame(ctx, kind, body)
+			s.publish(ctx, sub, in)
+		} else if len(body) == 8 && in.opening == nil {
+			sub.caughtUp.Store(int64(min(time.Duration(binary.BigEndian.Uint64(body)), s.uptime())))
 		}
 		if err != nil {
 			return err
 		}
 		_ = conn.SetReadDeadline(time.Now().Add(silentFor))
+	}
+}
+
+// publish passes on any news of the lines that an intake lacks. That of a connection which has been hung up may be about earlier lines.
+func (s *Subscriber) publish(ctx context.Context, sub *subscription, in *intake) {
+	if !in.lackingChanged {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if ctx.Err() == nil {
+		sub.lacking, sub.reconfigured, in.lackingChanged = maps.Clone(in.lacking), false, false
+	}
+	if in.refused != "" {
+		in.refusalWarning.Do(func() {
+			s.Logger.Warn("a relay has more series than a collector can take, so the lines with the most are blind", "relay", sub.Name, "example", in.refused)
+		})
 	}
 }
 

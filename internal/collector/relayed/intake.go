@@ -1,144 +1,215 @@
 package relayed
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/stream"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
-
-// HeldValues is how many of a series' last values a relay holds. The earlier ones show whether a link has ever worked.
-const HeldValues = 3
 
 // A relay may lie, so these bound what it can cost the collector's other lines.
 const (
-	// mostDefined is for one connection's series, each of which takes definitionBytes besides its texts.
-	mostDefined, definitionBytes = 64 << 20, 200
+	// mostDefined is for one stream's series, each of which takes definitionBytes besides its texts. That is about a million.
+	// Past it, only the lines with less than an even share of it get more.
+	mostDefined, definitionBytes = 320 << 20, 256
+	// mostAdded is what one connection may add to those that it began with. Only the next says which of them the relay has dropped.
+	mostAdded = 64 << 20
 	// bytesASecond is some 400,000 samples, and bytesAtOnce a full queue with the series that come before it.
 	bytesASecond, bytesAtOnce = 2 << 20, 64 << 20
+	// heldDiscount lets the held values come that much faster. Few of them are tested, and every edit brings them all.
+	heldDiscount = 8
 	// batchSize bounds how long the host is held at a time.
 	batchSize = 512
 )
 
-var errTooManySeries = errors.New("too many series")
+var errManyAdded = errors.New("many of its series are new")
 
-func newPace() *rate.Limiter { return rate.NewLimiter(bytesASecond, bytesAtOnce) }
-
-// An intake turns one connection's chunks into samples.
+// An intake turns a stream's chunks into samples. It outlasts the connections, and so does all that the host keeps with its series.
 type intake struct {
-	*subscription
 	host  Host
-	lines map[string]bool
 	pace  *rate.Limiter
-	// resumed says that nothing will come twice. current says that the states have been restored.
-	resumed, current bool
+	lines map[string]bool
+	// after is its place in the stream.
+	after uint64
+	// opening is nil once the present connection has restored the states.
+	opening *opening
+	// lacking is for the subscription's, which does not have it yet if lackingChanged is set.
+	lacking        map[string]lack
+	lackingChanged bool
 
 	series map[uint64]*known
 	last   *known
 	// names lets series of different chunks share theirs.
-	names   map[feed.Name]*feed.Name
-	defined int
-	// states has the held values of the series that may be sent only on change, oldest first.
-	states map[*feed.Series][]feed.Sample
-	// polls has the last of each other series.
-	polls    map[*feed.Series]feed.Sample
-	onChange map[seriesName]bool
-	batch    []feed.Sample
-	receipt  feed.Receipt // which nobody reads: a relay sends nothing again
+	names map[feed.Name]*feed.Name
+	// defined is what the series take, and byLine that of each line. opened is what they took as the connection's opening ended.
+	defined, opened, room int
+	byLine                map[string]int
+	// refused is a line that had no room for a series, if the present connection has met one.
+	refused        string
+	refusalWarning rate.Sometimes
+
+	batch   []feed.Sample
+	receipt feed.Receipt // which nobody reads: a relay sends nothing again
 }
 
 type known struct {
 	number uint64
 	// next is what followed it last time, and most likely will again.
 	next *known
+	// had is the last of its samples that the host was given.
+	had reading
 	feed.Series
+	// held says that the relay has listed it in the present connection's opening.
+	held bool
 }
 
-type seriesName struct {
-	*feed.Name
-	stream.Labels
-}
+func (k *known) size() int { return definitionBytes + len(k.Line) + len(k.Labels) + len(k.Metric) }
 
-func newIntake(host Host, sub *subscription, lines map[string]bool, pace *rate.Limiter) *intake {
+func newIntake(host Host) *intake {
 	return &intake{
-		subscription: sub, host: host, lines: lines, pace: pace, resumed: sub.after != 0,
-		series: map[uint64]*known{}, last: new(known), names: map[feed.Name]*feed.Name{},
-		states: map[*feed.Series][]feed.Sample{}, polls: map[*feed.Series]feed.Sample{}, onChange: map[seriesName]bool{},
+		host: host, pace: rate.NewLimiter(bytesASecond, bytesAtOnce), room: mostDefined, refusalWarning: rate.Sometimes{Interval: 10 * time.Minute},
+		series: map[uint64]*known{}, last: new(known), names: map[feed.Name]*feed.Name{}, byLine: map[string]int{},
 	}
 }
 
-// read decodes a chunk into the batch, less the samples of lines that this relay may not feed. It calls flush to empty that.
-func (in *intake) read(ctx context.Context, chunk []byte, flush func()) error {
-	if err := in.pace.WaitN(ctx, len(chunk)); err != nil {
+// begin readies it for a connection.
+func (in *intake) begin(lines map[string]bool, lacking map[string]lack, reconfigured bool) {
+	in.lines, in.lacking, in.lackingChanged, in.refused = lines, lacking, false, ""
+	for _, series := range in.series {
+		series.held, series.next = false, nil
+	}
+	in.opening = newOpening(in.after, reconfigured)
+}
+
+// frame takes any but a KindPing.
+func (in *intake) frame(ctx context.Context, kind wire.Kind, body []byte) error {
+	cost := len(body)
+	if kind != KindSamples {
+		cost /= heldDiscount
+	}
+	if err := in.pace.WaitN(ctx, cost); err != nil {
 		return err
 	}
+	switch {
+	case kind == KindSamples:
+		return in.take(body)
+	case in.opening == nil:
+		return fmt.Errorf("a frame of kind %d after the held values", kind)
+	case kind == KindHeld, kind == KindReplaced:
+		return in.hold(body, kind == KindReplaced)
+	case kind == KindLines:
+		return in.list(body)
+	case kind == KindHeldEnd:
+		in.restore()
+		return nil
+	}
+	return fmt.Errorf("a frame of unknown kind %d", kind)
+}
+
+// take passes on a KindSamples, less the samples of lines that this relay may not feed.
+func (in *intake) take(body []byte) error {
+	place, chunk, err := SplitSamples(body)
+	if err != nil {
+		return err
+	}
+	if in.opening != nil && place <= in.opening.after { // The host has had these. They only bring the held values up to date.
+		return in.hold(chunk, false)
+	}
 	nanos, at := int64(0), time.Unix(0, 0)
-	err := ReadChunk(chunk, func(e *Entry) {
+	err = ReadChunk(chunk, func(e *Entry) {
 		series := in.last.next
 		if series == nil || series.number != e.Series {
 			series = in.find(e)
 		}
-		if series == nil {
+		if series == nil || in.opening != nil && !in.wantsQueued(series, e) {
 			return
 		}
 		if e.At != nanos {
 			nanos, at = e.At, time.Unix(0, e.At)
 		}
+		series.had = readingOf(e)
 		in.last, in.batch = series, append(in.batch, feed.Sample{})
 		added := &in.batch[len(in.batch)-1]
 		added.Series, added.Time, added.Value, added.Word = &series.Series, at, e.Value, e.Word
 		if len(in.batch) == batchSize {
-			flush()
+			in.deliver()
 		}
 	})
-	flush()
-	if in.defined > mostDefined { // The next connection has only those that the relay still holds.
-		return errTooManySeries
+	in.deliver()
+	if err != nil {
+		return err
 	}
-	return err
+	in.after = place
+	if in.opening == nil && in.defined-in.opened > max(mostAdded, in.opened/2) {
+		return errManyAdded
+	}
+	return nil
 }
 
 // find returns nil for a series that is not defined, or not of a line that this relay may feed.
 func (in *intake) find(e *Entry) *known {
 	series := in.series[e.Series]
-	if d := e.Definition; series == nil && d != nil && in.lines[d.Line] {
-		in.defined += definitionBytes + len(d.Line) + len(d.Labels) + len(d.Metric)
-		if in.names[*d.Name] == nil {
-			in.names[*d.Name] = d.Name
-		}
-		series = &known{number: e.Series, Series: feed.Series{Subject: d.Subject, Name: in.names[*d.Name]}}
-		if d.Summed {
-			series.Sum = new(stream.Sum)
-		}
-		in.series[e.Series] = series
+	if series == nil && e.Definition != nil && in.lines[e.Definition.Line] {
+		series = in.define(e.Series, e.Definition)
+	}
+	if series == nil || in.opening != nil && !in.lines[series.Line] {
+		return nil
 	}
 	in.last.next = series
 	return series
 }
 
-// take passes on a KindSamples.
-func (in *intake) take(ctx context.Context, body []byte) error {
-	place, chunk, err := SplitSamples(body)
-	if err != nil {
-		return err
+// define returns nil if there is no room. The line may then not be called healthy, until a connection has found room for all its series.
+func (in *intake) define(number uint64, d *Definition) *known {
+	if in.defined >= in.room && in.byLine[d.Line] >= in.room/len(in.lines) {
+		in.refuse(d.Line)
+		return nil
 	}
-	err = in.read(ctx, chunk, func() {
-		if !in.resumed && !in.current { // An earlier run may have counted these deltas.
-			in.batch = slices.DeleteFunc(in.batch, func(s feed.Sample) bool { return s.Sum != nil })
+	if in.names[*d.Name] == nil {
+		in.names[*d.Name] = d.Name
+	}
+	series := &known{number: number, Series: feed.Series{Subject: d.Subject, Name: in.names[*d.Name]}}
+	if d.Summed {
+		series.Sum = new(stream.Sum)
+	}
+	in.series[number] = series
+	in.defined += series.size()
+	in.byLine[d.Line] += series.size()
+	return series
+}
+
+func (in *intake) refuse(line string) {
+	in.refused = line
+	if in.opening != nil {
+		in.opening.crowded[line] = true
+	} else if in.lacking[line] != crowded {
+		in.lacking[line], in.lackingChanged = crowded, true
+	}
+}
+
+// dropUnheld forgets the series that the opening did not list, and returns them.
+func (in *intake) dropUnheld() (gone []*known) {
+	in.last = new(known)
+	for number, series := range in.series {
+		if !series.held {
+			gone = append(gone, series)
+			delete(in.series, number)
+			in.defined -= series.size()
+			in.byLine[series.Line] -= series.size()
 		}
-		in.deliver()
-	})
-	if err == nil {
-		in.after = place
+		series.next = nil
 	}
-	return err
+	maps.DeleteFunc(in.byLine, func(_ string, size int) bool { return size == 0 })
+	clear(in.names)
+	in.opened = in.defined
+	return gone
 }
 
 func (in *intake) deliver() {
@@ -147,77 +218,4 @@ func (in *intake) deliver() {
 		in.host.Take(in.batch, false, &in.receipt)
 		in.batch = in.batch[:0]
 	}
-}
-
-// hold takes a KindHeld.
-func (in *intake) hold(ctx context.Context, chunk []byte) error {
-	if in.current {
-		return ErrMalformed
-	}
-	return in.read(ctx, chunk, func() {
-		for _, s := range in.batch {
-			if !in.isState(s.Series) {
-				in.polls[s.Series] = feed.Sample{Series: s.Series, Time: s.Time, Freshness: stream.ReadBack}
-			} else if len(in.states[s.Series]) < HeldValues {
-				in.states[s.Series] = append(in.states[s.Series], s)
-				in.defined += len(s.Word)
-			}
-		}
-		in.batch = in.batch[:0]
-	})
-}
-
-func (in *intake) isState(s *feed.Series) bool {
-	name := seriesName{s.Name, s.Labels}
-	onChange, asked := in.onChange[name]
-	if !asked {
-		onChange = in.host.OnChange(s)
-		in.onChange[name] = onChange
-	}
-	return onChange
-}
-
-// restoreStates makes the lines' states those that the relay holds. One that it has lost stays unknown.
-// It also tells the test when each other series was last polled. If the queue no longer had that poll, the verdict from before must not stand.
-func (in *intake) restoreStates() {
-	if in.current {
-		return
-	}
-	now := in.host.Now()
-	// Several series may give one state, so they go by their dates.
-	all := slices.SortedFunc(maps.Values(in.states), func(a, b []feed.Sample) int { return a[len(a)-1].Time.Compare(b[len(b)-1].Time) })
-	in.host.ForgetStates(slices.Collect(maps.Keys(in.lines)))
-	for _, held := range all {
-		in.batch = append(in.batch, recalled(held, now)...)
-		if len(in.batch) >= batchSize {
-			in.deliver()
-		}
-	}
-	for _, poll := range in.polls {
-		in.batch = append(in.batch, poll)
-		if len(in.batch) >= batchSize {
-			in.deliver()
-		}
-	}
-	in.deliver()
-	in.current, in.states, in.polls, in.onChange = true, nil, nil, nil
-}
-
-// recalled returns a state's held values as the test wants them. Only the newest counts as news, since the others would page for faults that are over.
-// If the last to arrive was dated before it, the test is told so, and doubts the state.
-func recalled(held []feed.Sample, now time.Time) []feed.Sample {
-	last := held[len(held)-1]
-	// One that was dated in the future was refused, and the next has ended the doubt about it.
-	held = append(slices.DeleteFunc(held[:len(held)-1], func(s feed.Sample) bool { return s.Time.Sub(now) > time.Minute }), last)
-	slices.Reverse(held)
-	slices.SortStableFunc(held, func(a, b feed.Sample) int { return cmp.Compare(b.Time.UnixNano(), a.Time.UnixNano()) })
-	for i := range held {
-		held[i].Freshness = stream.ReadBack
-	}
-	held[0].Freshness = stream.Stale
-	if last.Time.Before(held[0].Time) {
-		last.Freshness, last.Follows = stream.ReadBack, held[0].Time.UnixNano()
-		held = append(held, last)
-	}
-	return held
 }

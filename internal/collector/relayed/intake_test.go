@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -16,9 +14,10 @@ type countingHost struct{ samples int }
 func (h *countingHost) Take(samples []feed.Sample, _ bool, _ *feed.Receipt) {
 	h.samples += len(samples)
 }
-func (*countingHost) OnChange(*feed.Series) bool { return false }
-func (*countingHost) ForgetStates([]string)      {}
-func (*countingHost) Now() time.Time             { return time.Now() }
+func (*countingHost) OnChange(*feed.Series) bool         { return false }
+func (*countingHost) ForgetStates([]string)              {}
+func (*countingHost) RestoreStates([]string, []Recalled) {}
+func (*countingHost) Now() time.Time                     { return time.Now() }
 
 // BenchmarkIntake reads one poll of 3,500 lines.
 func BenchmarkIntake(b *testing.B) {
@@ -33,11 +32,12 @@ func BenchmarkIntake(b *testing.B) {
 		e.Definition = &Definition{Subject: &feed.Subject{Line: line}, Name: &feed.Name{Metric: fmt.Sprint("metric", i/3500)}}
 		first.Add(&e)
 	}
-	in, place := newIntake(host, new(subscription), lines, rate.NewLimiter(rate.Inf, 0)), make([]byte, 8)
-	must.Do(in.take(b.Context(), append(place, first.Bytes...)))
+	in, place := newIntake(host), make([]byte, 8)
+	in.lines = lines
+	must.Do(in.take(append(place, first.Bytes...)))
 	body := append(place, next.Bytes...)
 	for b.Loop() {
-		must.Do(in.take(b.Context(), body))
+		must.Do(in.take(body))
 	}
 	if host.samples != (b.N+1)*series {
 		b.Errorf("%d samples came", host.samples)

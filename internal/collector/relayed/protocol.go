@@ -3,11 +3,14 @@
 // A collector dials the relays that its assignment names, since only relays have known addresses. It sends a KindSubscribe, and gets:
 //
 //	KindHeld...      every series of the stream, with the last values that the relay holds
-//	KindSamples...   what the relay's queue has after the collector's place, up to the time of those values
+//	KindLines...     the lines that the relay takes the stream to have
+//	KindReplaced...  the series that seem to go on under other labels
+//	KindSamples...   what the relay's queue has between the collector's place and the time of those values, whichever is first
 //	KindHeldEnd
 //	KindSamples...   all that comes later
 //
 // So every connection begins by stating the present, and no state that is sent on change depends on what an earlier one carried.
+// But a connection is no event. The collector keeps its series from one to the next, and takes from the held values only what it lacks.
 // The collector also sends a KindPing now and then. The relay returns it behind all that it had taken by then, which shows how far behind the collector is.
 package relayed
 
@@ -34,7 +37,14 @@ const (
 	KindHeldEnd wire.Kind = 104
 	// KindSamples has its place in the stream in 8 bytes, and then a chunk.
 	KindSamples wire.Kind = 105
+	// KindLines has names, each behind its size. The relay ends the connection when they change.
+	KindLines wire.Kind = 106
+	// KindReplaced is like KindHeld.
+	KindReplaced wire.Kind = 107
 )
+
+// ListsLines is the version of a Subscription from which it gets KindLines and KindReplaced.
+const ListsLines = 1
 
 const (
 	// FullChunk is the size at which a chunk is ended.
@@ -50,12 +60,15 @@ type Subscription struct {
 	wire.StreamID
 	// After is the place of the last samples that the collector has, or 0.
 	After uint64
+	// Version is 0 for a collector of 0.7.0.
+	Version byte
 }
 
 // Frame returns s as a whole frame.
 func (s Subscription) Frame() []byte {
 	body := binary.BigEndian.AppendUint32(nil, uint32(s.Committee))
-	return wire.Frame(KindSubscribe, binary.BigEndian.AppendUint64(append(body, byte(s.Share)), s.After))
+	body = binary.BigEndian.AppendUint64(append(body, byte(s.Share)), s.After)
+	return wire.Frame(KindSubscribe, append(body, s.Version))
 }
 
 // DecodeSubscription reads the body of a KindSubscribe. Later versions may append fields.
@@ -64,7 +77,23 @@ func DecodeSubscription(body []byte) (Subscription, error) {
 		return Subscription{}, errors.New("malformed subscription")
 	}
 	id := wire.StreamID{Committee: int(binary.BigEndian.Uint32(body)), Share: relays.Share(body[4])}
-	return Subscription{id, binary.BigEndian.Uint64(body[5:])}, nil
+	s := Subscription{StreamID: id, After: binary.BigEndian.Uint64(body[5:])}
+	if len(body) > 13 {
+		s.Version = body[13]
+	}
+	return s, nil
+}
+
+// LinesFrames returns one whole KindLines or more.
+func LinesFrames(names []string) (frames []byte) {
+	var body []byte
+	for _, name := range names {
+		body = appendText(body, name)
+		if len(body) >= FullChunk {
+			frames, body = append(frames, wire.Frame(KindLines, body)...), body[:0]
+		}
+	}
+	return append(frames, wire.Frame(KindLines, body)...)
 }
 
 // SamplesFrame returns a whole KindSamples.

@@ -23,6 +23,8 @@ type Host interface {
 	OnChange(*feed.Series) bool
 	// ForgetStates says that changes of some lines' states may have been lost.
 	ForgetStates(lines []string)
+	// RestoreStates makes the states of some lines those that their relay holds, all at once. Any other is unknown.
+	RestoreStates(lines []string, held []Recalled)
 	Now() time.Time
 }
 
@@ -58,13 +60,42 @@ type subscription struct {
 	// caughtUp is the time, since the subscriber began, up to which it has all that the relay had taken. It is 0 until then.
 	caughtUp atomic.Int64
 	since    time.Duration
-	// after is its place in the stream. Only the connection that is open uses it.
-	after uint64
 
 	// These need the subscriber's lock. lines is replaced, and never changed.
 	lines map[string]bool
+	// lacking has those of them that it cannot vouch for even once it has caught up, and why.
+	lacking map[string]lack
+	// reconfigured says that the host may take other series for states than when they were last restored.
+	reconfigured bool
 	// hangUp ends the present connection, and stop all.
 	hangUp, stop context.CancelFunc
+}
+
+// A lack is why a line's samples are not complete.
+type lack uint8
+
+const (
+	unrestored lack = iota + 1
+	unlisted
+	crowded
+)
+
+var whyLacking = map[lack]string{
+	unrestored: "has yet to give its states",
+	unlisted:   "has not heard of it from the aggregators",
+	crowded:    "has more series than a collector can take: drop the labels that keep changing, or the metrics that are not needed",
+}
+
+// setLinesLocked takes the lines of a new assignment. The next connection brings the states of those that are new.
+func (sub *subscription) setLinesLocked(lines map[string]bool) {
+	maps.DeleteFunc(sub.lacking, func(line string, _ lack) bool { return !lines[line] })
+	for line := range lines {
+		if !sub.lines[line] {
+			sub.lacking[line] = unrestored
+		}
+	}
+	sub.lines = lines
+	sub.hangUp()
 }
 
 // New returns a subscriber with no streams.
@@ -123,14 +154,14 @@ func (s *Subscriber) Follow(a *wire.Assignment, seatIn func(epoch uint64) (seat 
 		case lines == nil:
 			sub.stop()
 			delete(s.subscriptions, from)
-		case !maps.Equal(lines, sub.lines): // The next connection brings the states of new lines.
-			sub.lines = lines
-			sub.hangUp()
+		case !maps.Equal(lines, sub.lines):
+			sub.setLinesLocked(lines)
 		}
 	}
 	for from, lines := range wanted {
 		if s.subscriptions[from] == nil {
-			s.subscriptions[from] = &subscription{source: from, lines: lines, since: s.uptime(), hangUp: func() {}, stop: func() {}}
+			s.subscriptions[from] = &subscription{source: from, lacking: map[string]lack{}, since: s.uptime(), hangUp: func() {}, stop: func() {}}
+			s.subscriptions[from].setLinesLocked(lines)
 			select {
 			case s.changed <- struct{}{}:
 			default:
@@ -160,6 +191,7 @@ func (s *Subscriber) Reconfigured() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, sub := range s.subscriptions {
+		sub.reconfigured = true
 		sub.hangUp()
 	}
 }
@@ -195,24 +227,27 @@ func (s *Subscriber) pingEvery() time.Duration { return min(2*time.Second, s.Win
 type Lag struct {
 	Relay string
 	By    time.Duration
+	// Why follows the relay's name in a sentence.
+	Why string
 }
 
-// Behind returns the lines whose relays have missed two pings. A line that has two streams during a move needs both.
-func (s *Subscriber) Behind() (lags map[string]Lag) {
+// Behind returns the lines that may not be called healthy: those whose relays have missed two pings, and those that they cannot vouch for.
+// A line that has two streams during a move needs both.
+func (s *Subscriber) Behind() map[string]Lag {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := s.uptime()
+	now, lags := s.uptime(), map[string]Lag{}
 	for _, sub := range s.subscriptions {
 		caughtUp := time.Duration(sub.caughtUp.Load())
 		by := now - max(caughtUp, sub.since) + 1
-		if caughtUp != 0 && by <= 5*s.pingEvery()/2 {
+		if caughtUp == 0 || by > 5*s.pingEvery()/2 {
+			for line := range sub.lines {
+				lags[line] = Lag{sub.Name, by, "does not answer, or is behind"}
+			}
 			continue
 		}
-		if lags == nil {
-			lags = map[string]Lag{}
-		}
-		for line := range sub.lines {
-			lags[line] = Lag{sub.Name, by}
+		for line, lack := range sub.lacking {
+			lags[line] = Lag{sub.Name, by, whyLacking[lack]}
 		}
 	}
 	return lags

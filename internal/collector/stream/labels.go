@@ -96,6 +96,40 @@ func (ls Labels) Pass(only map[string]string) bool {
 	return true
 }
 
+// Difference returns the labels of each set that the other lacks, or has another value of.
+func Difference(a, b Labels) (onlyA, onlyB Labels) {
+	only := func(ls, other Labels) Labels {
+		var pairs []string
+		for name, value := range ls.All() {
+			if other.Get(name) != value {
+				pairs = append(pairs, name+"="+value)
+			}
+		}
+		return Join(pairs)
+	}
+	return only(a, b), only(b, a)
+}
+
+// SameChange reports whether each label in which from differs from to has changed just so from former to present. There must be one.
+func SameChange(former, present, from, to Labels) bool {
+	for name := range (from + "," + to).All() {
+		if old, now := from.Get(name), to.Get(name); old != now && (former.Get(name) != old || present.Get(name) != now) {
+			return false
+		}
+	}
+	return from != to
+}
+
+// Predate reports whether one of the labels is still as it was before a change from former to present.
+func (ls Labels) Predate(former, present Labels) bool {
+	for name := range (former + "," + present).All() {
+		if old := former.Get(name); old != present.Get(name) && ls.Get(name) == old {
+			return true
+		}
+	}
+	return false
+}
+
 // Telling returns the names of a few labels that tell all the sets apart. It depends only on the sets, and not on their order.
 // Fewer are likelier to be the same on every collector, and to stay so: an instance is often the address of the poller or the line.
 func Telling(sets []Labels) (telling []string) {

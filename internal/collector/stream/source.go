@@ -12,6 +12,8 @@ type Sample struct {
 type Sum struct {
 	Rate  float64
 	Rated bool
+	// Continued says that the total has not just begun. Only the feed's note of its series is new.
+	Continued bool
 }
 
 // A Source is the stream that feeds a series. One does at a time. Exported fields are saved.
@@ -64,15 +66,7 @@ func (src *Source) TakesTurns(r *Rival, s Sample) bool {
 
 // Relabelled reports whether the source took over from a stream whose labels differed from its own just as one set does from another.
 func (src *Source) Relabelled(from, to Labels) bool {
-	if src.Former == nil || from == to {
-		return false
-	}
-	for name := range (from + "," + to).All() {
-		if old, now := from.Get(name), to.Get(name); old != now && (src.Former.Rest.Get(name) != old || src.Rest.Get(name) != now) {
-			return false
-		}
-	}
-	return true
+	return src.Former != nil && SameChange(src.Former.Rest, src.Rest, from, to)
 }
 
 // A Rival is what another stream with the same declared labels has sent since the source was last heard.

@@ -1,0 +1,81 @@
+package detect
+
+import (
+	"math"
+
+	"github.com/quorvet/quorvet/internal/collector/stream"
+)
+
+// A relay holds the last values of each stream, and a collector compares its states with them whenever it may have missed a change.
+// Most are those that it has. They only confirm their states: they are no sign of life, and take no series over.
+
+// RecheckStates makes a line's states unknown until Recall confirms them.
+// One that proved to be polled, and has stopped, is left alone. Its silence speaks for it, and its relay may have dropped it.
+func (d *Detector) RecheckStates(line int) {
+	for _, r := range d.index[line].refs {
+		if m, o := d.bound(r); m.config.OnChange && !o.stoppedBy(d.present()) {
+			o.editRare().Unknown = true
+		}
+	}
+	d.forecast.void(line)
+}
+
+// Recall is Take for a value that a relay has held. The newest of a stream must be Stale, and any other ReadBack.
+// A stream that seems to have been replaced gets no series of its own beside its successor's. It shows only whether that link has worked.
+func (d *Detector) Recall(line int, st *Stream, s Sample, replaced bool) Outcome {
+	s.held = true
+	if !replaced {
+		return d.Take(line, st, s)
+	}
+	heir, found := d.successorOf(line, st)
+	if !found {
+		return d.Take(line, st, s)
+	}
+	at, refusal := nanoseconds(s.Time)
+	isValue := !st.InLabel()
+	if s.Word != "" {
+		s.Value, isValue = d.readWord(st, s.Word)
+	}
+	if refusal == Taken && isValue {
+		d.noteWorked(heir, stream.Sample{Time: at, Value: s.Value})
+	}
+	return Late
+}
+
+// successorOf returns the newest series with the declared labels of a stream that has none itself.
+func (d *Detector) successorOf(line int, st *Stream) (heir ref, found bool) {
+	id, known := d.ids[st.Metric]
+	if !known || st.generation == d.generation {
+		return heir, false
+	}
+	if !st.begun {
+		d.begin(st)
+	}
+	st.ref.metric = int32(id)
+	if !d.identify(line, st) {
+		return heir, false
+	}
+	group, newest := d.group(line, id, st.id.Part), int64(math.MinInt64)
+	for _, r := range group {
+		if _, o := d.bound(r); o.Source.Newest.Time > newest {
+			heir, newest = r, o.Source.Newest.Time
+		}
+	}
+	return heir, len(group) > 0 && !d.match(st, group)
+}
+
+// isNews reports whether a held value must be tested at once. That a link is up can wait until its line is heard from, unless it was down.
+func (d *Detector) isNews(r ref, one stream.Sample) bool {
+	m, o := d.bound(r)
+	last := o.Source.Newest
+	if last.Time == 0 {
+		return m.role != linkState || m.failure(one.Value) > 0
+	}
+	return one.Time >= last.Time && one.Value != last.Value
+}
+
+// recalls reports whether a held value of a stream that is not the series' source speaks for the series as it is.
+func (o *binding) recalls(m *metric, st *Stream, one stream.Sample) bool {
+	replica := st.id.Rest == o.Source.Rest
+	return one.Time <= o.Source.Newest.Time || replica && o.onChange(m)
+}

@@ -1,0 +1,316 @@
+package relay
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/collector/profile"
+	identities "github.com/quorvet/quorvet/internal/collector/stream"
+)
+
+// Any series may be a state that is sent on change, so its age and its silence show nothing. It is dead only by a collector's own rules:
+//
+//   - It was polled, and has stopped. It goes once another has taken its place, or else after a day.
+//   - It has been replaced: a newer series of its metric has had the same change of labels as one of its line's polled series.
+//     A member's config may tell the two apart, so it is only marked. It goes when that one is replaced in turn.
+//
+// Labels such as a session's number make series of which neither is known. Where room is short, those are evicted that no collector would test.
+
+const (
+	// stoppedFor is how long a polled series is kept with no heir, and crowdedFor how long on a crowded line.
+	stoppedFor, crowdedFor = 24 * time.Hour, time.Hour
+	// strayFor is how long a silent line is kept that is in no stream.
+	strayFor = 30 * 24 * time.Hour
+	// mostTested is how many series of one line and metric a collector tests. A line with more in all is crowded.
+	mostTested = 128
+	// Of a run of series that came one after another, a crowded line keeps runEnds at each end, and those of the last crowdedFor.
+	runEnds = 8
+	// evictedAtOnce spares a full line a search for each new series.
+	evictedAtOnce = 32
+	// Each line is looked at about once in tidyRounds seconds, tidiedAtOnce at a time.
+	tidyRounds, tidiedAtOnce = 60, 128
+	// mostIdentities bounds the labels whose meaning is remembered.
+	mostIdentities = 1 << 16
+)
+
+// A reaper is what the shelf needs to find dead series.
+type reaper struct {
+	// untidied has the lines that this round has yet to look at.
+	untidied   []string
+	identities map[labelled]identities.Identity
+	evicted    atomic.Uint64
+	// example is a series that was evicted, if any has been since that was logged.
+	example         *series
+	evictionWarning rate.Sometimes
+}
+
+type labelled struct {
+	feed.Name
+	identities.Labels
+}
+
+// identity sorts a series' labels by the shipped profiles.
+func (h *shelf) identity(s *series) identities.Identity {
+	key := labelled{*s.Name, s.Labels}
+	id, known := h.identities[key]
+	if !known {
+		if h.identities == nil || len(h.identities) == mostIdentities {
+			h.identities = map[labelled]identities.Identity{}
+		}
+		var shipped profile.Config
+		id = identities.Identify(s.Labels, s.Targeted, shipped, shipped.Of(s.Metric, int(s.OfLabels)))
+		h.identities[key] = id
+	}
+	return id
+}
+
+// succeeds reports whether a series may go on from an earlier. It began once that had ended, or is another poller's and has outlasted it.
+func (h *shelf) succeeds(later, earlier *series) bool {
+	if later == earlier || later.heard < earlier.heard || later.Metric != earlier.Metric {
+		return false
+	}
+	its, own := h.identity(later), h.identity(earlier)
+	return its.Part == own.Part && (later.born >= earlier.heard || its.Rest == own.Rest)
+}
+
+// tidySome is called once a second.
+func (r *Relay) tidySome(now second) {
+	if r.duty.Load() == nil { // Every line would seem to be a stray.
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.untidied) == 0 {
+		r.untidied = slices.AppendSeq(make([]string, 0, len(r.lines)), maps.Keys(r.lines))
+	}
+	share := min(len(r.untidied), max(len(r.lines)/tidyRounds, 8*tidiedAtOnce))
+	for names := range slices.Chunk(r.untidied[:share], tidiedAtOnce) {
+		for _, name := range names {
+			r.tidyLocked(name, now)
+		}
+		r.mu.Unlock() // Writes take their turn.
+		r.mu.Lock()
+	}
+	r.untidied = r.untidied[share:]
+	if s := r.example; s != nil {
+		r.example = nil
+		r.evictionWarning.Do(func() {
+			r.config.Logger.Warn("series are evicted, since a label of theirs keeps changing: drop it at the poller", "line", s.Line, "metric", s.Metric, "labels", s.Labels)
+		})
+	}
+}
+
+func (r *Relay) tidyLocked(name string, now second) {
+	l := r.lines[name]
+	if l.streams != nil || !l.abandoned(now) {
+		r.tidy(l, now)
+		return
+	}
+	var numbers []uint64
+	for _, s := range slices.Clone(l.series) {
+		numbers = append(numbers, s.number)
+		r.drop(s)
+	}
+	r.logDroppedLocked(numbers)
+	delete(r.lines, name)
+}
+
+// abandoned reports whether a stray's poller has left it. If that happened after the line had left the relay, its states now change elsewhere.
+func (l *line) abandoned(now second) bool {
+	last, polled, stopped := l.left, 0, 0
+	for _, s := range l.series {
+		last = max(last, s.heard)
+		if s.polled() {
+			polled++
+		}
+		if s.stopped(now) {
+			stopped++
+		}
+	}
+	return now.since(last) > strayFor || l.left != 0 && polled > 0 && stopped == polled
+}
+
+// tidy drops a line's dead series.
+func (h *shelf) tidy(l *line, now second) {
+	crowded, keptFor := len(l.series) > mostTested || h.count > mostSeries/2, stoppedFor
+	if crowded {
+		keptFor = crowdedFor
+	}
+	if slices.ContainsFunc(l.series, func(s *series) bool { return s.stopped(now) }) {
+		h.dropStopped(l, now, keptFor)
+	}
+	if crowded {
+		h.thinRuns(l, now)
+	}
+}
+
+// A relabelling has the labels that differ between a polled series that has stopped, and its heir.
+type relabelling struct{ from, to identities.Labels }
+
+func (h *shelf) dropStopped(l *line, now second, keptFor time.Duration) {
+	dead, witnesses := map[*series]bool{}, map[relabelling]*series{}
+	for _, alike := range h.alike(l.series) {
+		for _, s := range alike {
+			if !s.stopped(now) || h.takesTurns(s, alike) {
+				continue
+			}
+			change, hasHeir := h.nearestHeir(s, alike)
+			dead[s] = hasHeir || now.since(s.heard) > keptFor
+			if hasHeir {
+				witnesses[change] = cmp.Or(witnesses[change], s)
+			}
+		}
+	}
+	for change := range witnesses {
+		h.markReplaced(l, change)
+	}
+	for change, witness := range witnesses { // A state may take its new labels only with its next change.
+		awaited := func(s *series) bool { return !s.polled() && !s.replaced && s.Labels.Predate(change.from, change.to) }
+		dead[witness] = !slices.ContainsFunc(l.series, awaited)
+	}
+	for _, s := range slices.Clone(l.series) {
+		if dead[s] {
+			h.drop(s)
+		}
+	}
+}
+
+// alike groups series by their metrics and their declared labels. Each group keeps their order.
+func (h *shelf) alike(all []*series) map[[2]string][]*series {
+	groups := map[[2]string][]*series{}
+	for _, s := range all {
+		key := [2]string{s.Metric, string(h.identity(s).Part)}
+		groups[key] = append(groups[key], s)
+	}
+	return groups
+}
+
+// nearestHeir returns the change of labels to that series, of those that go on from one which has stopped, whose labels differ least.
+func (h *shelf) nearestHeir(s *series, alike []*series) (nearest relabelling, found bool) {
+	for _, heir := range alike {
+		if heir.heard <= s.heard || !h.succeeds(heir, s) {
+			continue
+		}
+		from, to := identities.Difference(s.Labels, heir.Labels)
+		if !found || len(from)+len(to) < len(nearest.from)+len(nearest.to) {
+			nearest, found = relabelling{from, to}, true
+		}
+	}
+	return nearest, found
+}
+
+// takesTurns reports whether a series may be one word of a state that is given in a label. A link that flaps on a beat makes each word seem polled.
+func (h *shelf) takesTurns(s *series, siblings []*series) bool {
+	return !s.measured() && slices.ContainsFunc(siblings, func(other *series) bool {
+		overlaps, apart := other.born < s.heard && s.born < other.heard, time.Duration(s.values[0].at-other.values[0].at).Abs()
+		if !overlaps || apart <= time.Duration(s.step/8) {
+			return false
+		}
+		own, its := h.identity(s), h.identity(other)
+		return own.Part == its.Part && own.Poller == its.Poller && own.Rest != its.Rest
+	})
+}
+
+// markReplaced marks the series that have had a change of labels, and drops those that they had replaced.
+func (h *shelf) markReplaced(l *line, change relabelling) {
+	earlier := map[[2]string][]*series{} // by all that has not changed
+	for _, next := range slices.Clone(l.series) {
+		rest := next.Labels
+		for name := range (change.from + "," + change.to).All() {
+			rest = rest.Without(name)
+		}
+		key := [2]string{next.Metric, string(rest)}
+		for _, old := range earlier[key] {
+			if old.line == nil || !h.replaces(next, old, change) {
+				continue
+			}
+			old.replaced = true
+			for _, oldest := range earlier[key] {
+				if oldest.line != nil && oldest.replaced && oldest.number < old.number && h.succeeds(old, oldest) {
+					h.drop(oldest)
+				}
+			}
+		}
+		if !next.polled() && len(earlier[key]) < mostTested {
+			earlier[key] = append(earlier[key], next)
+		}
+	}
+}
+
+func (h *shelf) replaces(next, old *series, change relabelling) bool {
+	isNewer := next.values[next.newest()].at >= old.values[old.newest()].at
+	return !old.replaced && isNewer && identities.SameChange(change.from, change.to, old.Labels, next.Labels) && h.succeeds(next, old)
+}
+
+// thinRuns evicts the middle of each long run of series that came one after another.
+func (h *shelf) thinRuns(l *line, now second) {
+	var silent []*series
+	for _, s := range l.series {
+		if now.since(s.heard) > crowdedFor {
+			silent = append(silent, s)
+		}
+	}
+	if len(silent) <= 2*runEnds {
+		return
+	}
+	for _, alike := range h.alike(silent) {
+		run := alike[:1]
+		for _, s := range alike[1:] {
+			if s.born > run[len(run)-1].heard {
+				run = append(run, s)
+			}
+		}
+		for i := runEnds; i < len(run)-runEnds; i++ {
+			h.evict(run[i])
+		}
+	}
+}
+
+func (h *shelf) evict(s *series) {
+	h.drop(s)
+	h.evicted.Add(1)
+	h.example = s
+}
+
+// makeRoom reports whether a line, which may be nil, can have another series.
+// It drops those that have stopped, and then the stalest of those that came when their metric had all that a collector tests.
+func (h *shelf) makeRoom(l *line, now second) bool {
+	hasRoom := func() bool {
+		stray := l == nil || l.streams == nil
+		return h.count < mostSeries && (l == nil || len(l.series) < mostOfLine) && (!stray || h.strays < mostStrays)
+	}
+	if hasRoom() || l == nil {
+		return hasRoom()
+	}
+	var untested []*series
+	byMetric := map[string][]*series{}
+	for _, s := range l.series {
+		byMetric[s.Metric] = append(byMetric[s.Metric], s)
+	}
+	for _, siblings := range byMetric {
+		tested := 0
+		for _, s := range siblings {
+			if s.stopped(now) && !h.takesTurns(s, siblings) {
+				h.drop(s)
+				continue
+			}
+			tested++
+			if tested > mostTested {
+				untested = append(untested, s)
+			}
+		}
+	}
+	slices.SortFunc(untested, func(a, b *series) int { return cmp.Or(cmp.Compare(a.heard, b.heard), cmp.Compare(a.number, b.number)) })
+	if !hasRoom() {
+		for _, s := range untested[:min(len(untested), evictedAtOnce)] {
+			h.evict(s)
+		}
+	}
+	return hasRoom()
+}

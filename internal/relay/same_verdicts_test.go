@@ -1,0 +1,205 @@
+package relay
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+const plantConfig = "version: 1\nmetrics:\n  link_up: {on_change: true}\n  session_seconds: {ignore: true}\n"
+
+var plantLines = []string{"a", "b", "c", "d"}
+
+// A plant is some lines with their pollers. Each line has a link that is sent on change, one that is polled, and errors as OTLP deltas.
+type plant struct {
+	*twins
+	random *rand.Rand
+	// pods has the pollers that run. Each takes over with the labels of the job.
+	pods []string
+	job  string
+	// changed is when each link last did. ownStamps says that states are dated with that, and not with the time of their writes.
+	down, cut, errors map[string]bool
+	changed           map[string]time.Time
+	ownStamps, dead   bool
+	// lastChange is the write that was last made for a change of state.
+	lastChange []string
+	names      int
+}
+
+func newPlant(t *testing.T, seed uint64) *plant {
+	p := &plant{
+		twins: newTwins(t, plantConfig, plantLines...), random: rand.New(rand.NewPCG(seed, 77)), pods: []string{"first"}, job: "first",
+		down: map[string]bool{}, cut: map[string]bool{}, errors: map[string]bool{}, changed: map[string]time.Time{},
+	}
+	p.ownStamps = p.random.IntN(2) == 0
+	for _, line := range plantLines {
+		p.changed[line] = time.Now().Add(-48 * time.Hour)
+	}
+	time.Sleep(time.Second)
+	p.sendStates(plantLines...)
+	return p
+}
+
+func up(down bool) int {
+	if down {
+		return 0
+	}
+	return 1
+}
+
+func (p *plant) sendStates(lines ...string) (body string) {
+	for _, pod := range p.pods {
+		for _, line := range lines {
+			at := time.Now()
+			if p.ownStamps {
+				at = p.changed[line]
+			}
+			body += fmt.Sprintf("link,line=%s,job=%s,pod=%s up=%d %d\n", line, p.job, pod, up(p.down[line]), at.UnixNano())
+		}
+	}
+	p.write(body)
+	return body
+}
+
+func (p *plant) poll() {
+	if p.dead {
+		return
+	}
+	now := time.Now().Truncate(time.Second).UnixNano()
+	var rows, points []string
+	for _, line := range plantLines {
+		for _, pod := range p.pods {
+			rows = append(rows, fmt.Sprintf("if,line=%s,job=%s,pod=%s ifOperStatus=%d %d\n", line, p.job, pod, 2-up(p.cut[line]), now))
+		}
+		points = append(points, fmt.Sprintf(`{"attributes":[{"key":"line","value":{"stringValue":%q}}],"startTimeUnixNano":"%d","timeUnixNano":"%d","asInt":"%d"}`,
+			line, now-int64(twinWindow), now, 100_000*up(!p.errors[line])))
+	}
+	p.write(strings.Join(rows, ""))
+	p.write(`{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"crc_errors","sum":{"aggregationTemporality":1,"isMonotonic":true,"dataPoints":[` + strings.Join(points, ",") + `]}}]}]}]}`)
+}
+
+func (p *plant) newName() string {
+	p.names++
+	return fmt.Sprint("n", p.names)
+}
+
+func (p *plant) flip(line string) {
+	p.down[line], p.changed[line] = !p.down[line], time.Now()
+	p.lastChange = append(p.lastChange[max(0, len(p.lastChange)-1):], p.sendStates(line))
+}
+
+// change draws what happens to the lines and their pollers.
+func (p *plant) change() string {
+	line := plantLines[p.random.IntN(len(plantLines))]
+	switch draw := p.random.IntN(40); {
+	case draw == 0, p.dead && draw < 6:
+		p.dead = !p.dead
+		return "the pollers stop or start"
+	case p.dead:
+	case draw < 7:
+		p.flip(line)
+		return line + "'s link changes"
+	case draw < 9:
+		p.cut[line] = !p.cut[line]
+		return line + "'s polled link changes"
+	case draw < 11:
+		p.errors[line] = !p.errors[line]
+		return line + "'s errors begin or end"
+	case draw < 14 && p.lastChange != nil:
+		p.write(p.lastChange[p.random.IntN(len(p.lastChange))])
+		return "a write is repeated"
+	case draw < 17:
+		p.pods = append(p.pods[len(p.pods)-p.random.IntN(2):], p.newName())
+		p.sendStates(plantLines...)
+		return fmt.Sprint("the pods are ", p.pods)
+	case draw == 17:
+		p.job = p.newName()
+		p.sendStates(plantLines...)
+		return "the job is renamed"
+	case draw == 18:
+		var body strings.Builder
+		for range 600 {
+			fmt.Fprintf(&body, "session,line=%s,id=%s seconds=1 %d\n", line, p.newName(), time.Now().UnixNano())
+		}
+		p.write(body.String())
+		return line + " has sessions"
+	}
+	return ""
+}
+
+// disturb draws what happens to the relay and its connection. None of it may show.
+func (p *plant) disturb() string {
+	switch p.random.IntN(8) {
+	case 0, 1:
+		lines := slices.Clone(plantLines)
+		if len(p.lines) == len(plantLines) {
+			lines = append(lines, "spare")
+		}
+		p.edit(lines)
+		return "an edit"
+	case 2:
+		p.stopRelay()
+		p.startRelay()
+		return "the relay restarts"
+	case 3:
+		p.subscriber.Reconfigured()
+		return "a new config"
+	case 4:
+		p.relay.mu.Lock()
+		defer p.relay.mu.Unlock()
+		p.relay.dropFrames()
+		for _, m := range p.relay.streams[wire.StreamID{}].readers {
+			m.socket.Close()
+		}
+		return "the connection breaks, with the queue empty"
+	}
+	return ""
+}
+
+// QUORVET_RELAY_SEEDS runs more seeds.
+func TestARelayChangesNoVerdict(t *testing.T) {
+	seeds, _ := strconv.ParseUint(os.Getenv("QUORVET_RELAY_SEEDS"), 10, 64)
+	for seed := range cmp.Or(seeds, 4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { playBothWays(newPlant(t, seed)) })
+		})
+	}
+}
+
+func playBothWays(p *plant) {
+	const warm, windows = 15, 100
+	var story []string
+	verdicts := ""
+	for window := range windows {
+		var happened []string
+		p.at(2 * time.Second)
+		if window >= warm {
+			happened = append(happened, p.change())
+		}
+		p.at(3 * time.Second)
+		p.poll()
+		p.at(4 * time.Second)
+		happened = append(happened, p.disturb())
+		direct, member := p.close()
+		story, verdicts = append(story, fmt.Sprintf("%d: %s %s %q", window, direct, member, happened)), verdicts+direct
+		if direct != member {
+			var explained strings.Builder
+			must.Do(p.member.Explain(&explained, func(string) string { return "" }))
+			p.Fatalf("the verdicts are, directly and through the relay:\n%s\n%s", strings.Join(story, "\n"), explained.String())
+		}
+	}
+	if !strings.Contains(verdicts, "A") || !strings.Contains(verdicts, ".") {
+		p.Errorf("the story tests nothing: %s", verdicts)
+	}
+}
