@@ -22,7 +22,7 @@ func (s side) groupByLabels(parts []part) []part {
 		if p.from == nil {
 			fresh = p.Lines
 		}
-		if p.from == nil || p.from.site.tier == tierLine {
+		if p.from == nil || p.from.site.tier == tierLine && !p.from.Ruled {
 			lines = lines.Union(p.Lines)
 		}
 	}

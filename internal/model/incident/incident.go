@@ -62,6 +62,8 @@ type Incident struct {
 	// PagedFor is the label, as NAME=VALUE, for which a PageRule made it critical. Labels are its lines' AlertLabels.
 	PagedFor string            `json:"paged_for,omitempty"`
 	Labels   map[string]string `json:"labels,omitempty"`
+	// Ruled says that it is that rule's page, and stands for no place. Up to 0.7.0 a rule's page could grow into a place's.
+	Ruled bool `json:"ruled,omitempty"`
 	// Size is the lines that its place has in all, and Worst the places within it that have most of its lines.
 	Size  int     `json:"place_lines,omitempty"`
 	Worst []Share `json:"worst,omitempty"`

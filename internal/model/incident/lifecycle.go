@@ -136,7 +136,7 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 		}
 	}
 	if c.Lines > 0 {
-		c.Labels = t.alertLabels(c)
+		c.Labels = t.alertLabels(c, c.cohorts)
 	}
 	change.Incident, change.Events, change.Unseen = c.Incident, c.events, t.unseenLimit(c)
 	change.Reason = c.reason
@@ -175,9 +175,6 @@ func (t *Tracker) page(c *tracked, news int) {
 	}
 	escalates := c.Severity != Critical && (c.Kind == Outage || t.pagesBySize(c))
 	if escalates {
-		if c.ruled.Name != "" {
-			c.PagedFor = c.ruled.Name + "=" + c.ruled.Value
-		}
 		c.Severity, c.Escalated = Critical, t.now
 		c.note(EventEscalated)
 	}
@@ -201,7 +198,7 @@ func (t *Tracker) pagesBySize(c *tracked) bool {
 	switch {
 	case c.Kind == Power, c.Kind == Degraded:
 		return false
-	case c.ruled.Name != "":
+	case c.Ruled:
 		return true
 	case c.Scattered:
 		return c.whole && c.Lines >= t.policy.PageLines
@@ -223,8 +220,12 @@ func (t *Tracker) pagesWithSibling(c *tracked, lines int) bool {
 
 // sibling returns the incident that has the other kind of trouble in the same place, or nil.
 func (t *Tracker) sibling(c *tracked) *tracked {
+	if c.Ruled {
+		return nil
+	}
 	return t.find(c.site, func(o *tracked) bool {
-		return o.Kind != c.Kind && (o.Kind == Fault || o.Kind == Blind) && o.Lines > 0 && !o.Scattered && o.silenced == c.silenced
+		ofPlace := (o.Kind == Fault || o.Kind == Blind) && !o.Scattered && !o.Ruled
+		return ofPlace && o.Kind != c.Kind && o.Lines > 0 && o.silenced == c.silenced
 	})
 }
 

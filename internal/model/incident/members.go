@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -35,7 +34,6 @@ type pending struct {
 	again     bool                  // its trouble has another cause, or has shown for the first time since a restore or a long outage
 	learnt    bool                  // its Causes have grown
 	reason    wire.Reason           // its new one, if its lines have shifted to another cause
-	ruled     facts.Label           // what a PageRule pages it for
 	confirmed bool                  // its Confirmed has changed
 	before    map[int64]lineset.Set // the cohorts that changed, as they were
 	heirs     lineset.Set           // the lines that it has taken back under new ids

@@ -19,6 +19,9 @@ func (t *Tracker) struck(c *tracked) int64 {
 	if c.Kind == Outage {
 		return c.Sampled()
 	}
+	if c.Ruled {
+		return t.struckByRule(c)
+	}
 	if c.Lines < t.policy.PageLines || c.Kind == Degraded {
 		return c.Struck
 	}

@@ -113,6 +113,7 @@ func (t *Tracker) record(lines lineset.Set, silences []Silence) []Change {
 	}
 	c.Origin, c.Peak, c.Height, c.Updated = c.Scope, c.ever.Len(), c.ever.Len(), t.now
 	c.Size, c.Worst = t.topology.size(c.site), t.topology.worst(c.site, c.ever)
+	c.Labels = t.alertLabels(c, []Cohort{{Lines: c.ever}})
 	if owed == Critical {
 		if c.Severity != Critical && !c.isNew {
 			c.Escalated, change.Events = t.now, []EventType{EventEscalated}

@@ -36,10 +36,13 @@ func (s side) has(at int) uint64 {
 	return s.free(at) & s.covers(at) &^ (s.history.off.now(at) | s.waiting.Word(at) | s.spared.Word(at))
 }
 
-// admits reports whether an incident can take the side's lines.
-func (s side) admits(c *tracked) bool {
+// owns reports whether an incident is one for the side's lines.
+func (s side) owns(c *tracked) bool {
 	return c.Kind == s.kind && c.State != Merged && !c.Past && (c.Lines == 0 || c.silenced == s.silenced)
 }
+
+// admits reports whether it can take them for their place. A rule's page takes only what its rule gives it.
+func (s side) admits(c *tracked) bool { return s.owns(c) && !c.Ruled }
 
 // place gives an incident to the loose lines that deserve one.
 func (t *Tracker) place(kind Kind) { t.sides(kind, side.place) }
@@ -63,11 +66,11 @@ func (s side) place() {
 	parts := []part{{nil, Cohort{s.window, troubled}}}
 	var seeds []*tracked
 	for _, c := range s.cases {
-		if c.Lines == 0 || !s.admits(c) {
+		if c.Lines == 0 || !s.owns(c) {
 			continue
 		}
 		after := s.window - young
-		if !c.Scattered && c.Severity == Critical && c.site.tier > tierLine {
+		if c.pagedForPlace() && c.site.tier > tierLine {
 			if after = max(after, c.Settles); s.window <= c.Settles && !s.spent(c) {
 				seeds = append(seeds, c)
 			}
@@ -120,7 +123,11 @@ func (s side) takeBack(troubled lineset.Set, sure lineset.Mask) lineset.Set {
 }
 
 // house gives a cluster to the incident of its place, and merges the incidents that it takes whole into that one.
-func (s side) house(c *cluster) *tracked {
+func (s side) house(c *cluster) {
+	c, ruled := c.withoutRuled()
+	if len(c.parts) == 0 {
+		return
+	}
 	pieces := s.pieces(c)
 	host := s.host(c, pieces)
 	switch {
@@ -150,7 +157,7 @@ func (s side) house(c *cluster) *tracked {
 		}
 		s.merge(piece, host)
 	}
-	return host
+	s.makeUpPage(host, ruled)
 }
 
 // merge ends an incident whose lines have all gone to another.

@@ -26,6 +26,9 @@ func (t *Tracker) handOverRemnants(paused func(lineset.Set) lineset.Set) {
 		if c.Lines == 0 || !hasRemnants || !t.spent(c) || dominant(c.count(t.history.mending)+working[c], c.Lines) {
 			continue
 		}
+		if t.wouldPageAgain(c, LinesOf(c.cohorts)) {
+			continue
+		}
 		finished := c.silenced && c.count(t.history.clear.Word) == c.Lines // Waiting would page for these as the silence ends.
 		if !finished && c.site.tier <= tierNode && c.Blind < c.Lines && t.window-c.Since <= young+int64(t.policy.Persist) {
 			continue // The other lines of a weak fault may be back with their next poll, and take some windows to be sure.

@@ -46,6 +46,7 @@ func (t *Tracker) Restore(next ID, saved []Saved, usual *Usual, inventory *topol
 		c := &tracked{Incident: s.Incident, cohorts: s.Members, ever: s.Ever, muted: s.Muted}
 		c.Handling = Handling{}
 		c.Height, c.Nightly = cmp.Or(c.Height, c.Peak), false
+		c.Ruled = c.Ruled || c.PagedFor != "" && c.Peak < t.policy.PageLines // 0.7.0 did not store it.
 		t.keep(c)
 		if c.Kind != Degraded {
 			t.held.Include(LinesOf(s.Members))

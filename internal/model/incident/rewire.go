@@ -81,7 +81,7 @@ func (t *Tracker) settle(c *tracked, to site, line uint32) {
 func (s side) takeHeirs(faulty lineset.Set) {
 	faulty = faulty.Where(s.history.bornDown)
 	for _, c := range slices.Clone(s.cases) {
-		if len(faulty) == 0 || !s.admits(c) || !c.State.Live() || c.Scattered {
+		if len(faulty) == 0 || !s.owns(c) || !c.State.Live() || c.Scattered {
 			continue
 		}
 		var ids []uint32

@@ -2,8 +2,6 @@ package incident
 
 import (
 	"cmp"
-	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -11,11 +9,23 @@ import (
 	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
-// A carrier's Rules page for lines that are too few to page by themselves. They are applied once those lines have been
-// grouped as ever, so a hospital on a dead port is part of that port's page.
+// A carrier's Rules page for lines that are too few to page by themselves. Such a page is Ruled, and belongs to its rule:
+// it has only the lines that meet it (rule_groups.go), and stands for no place. Its lines still count wherever they could
+// make a place's page, so a rule takes no page away.
+//
+// The rules are applied once lines have been grouped as ever, so a hospital that dies with its port is part of that port's page.
 
 // SetRules replaces the carrier's rules, from the next window on.
-func (t *Tracker) SetRules(rules Rules) { t.policy.Rules = rules }
+func (t *Tracker) SetRules(rules Rules) {
+	// A line is in one page at most, and its own label says more than one that it shares. So those rules come first.
+	rules.Page = slices.SortedStableFunc(slices.Values(rules.Page), func(a, b PageRule) int {
+		return cmp.Compare(min(len(a.By), 1), min(len(b.By), 1))
+	})
+	t.policy.Rules = rules
+}
+
+// pagedForPlace reports whether an incident has paged for the outage of its place.
+func (c *tracked) pagedForPlace() bool { return c.Severity == Critical && !c.Ruled && !c.Scattered }
 
 // pagesAlone reports whether a rule pages for a line by itself.
 func (t *Tracker) pagesAlone(line uint32) bool {
@@ -27,132 +37,216 @@ func hasLabel(labels *facts.Table, line uint32, label facts.Label) bool {
 	return strings.EqualFold(labels.Label(line, label.Name), label.Value)
 }
 
-// pageByRules makes the incidents critical that a rule pages for.
+// pagedLabel returns the label that a rule's page is for.
+func (c *tracked) pagedLabel() facts.Label {
+	name, value, _ := strings.Cut(c.PagedFor, "=")
+	return facts.Label{Name: name, Value: value}
+}
+
+// gives reports whether a rule could page for a label.
+func (r PageRule) gives(label facts.Label) bool {
+	return r.name() == label.Name && (r.By != "" || strings.EqualFold(r.Label.Value, label.Value))
+}
+
+// pageByRules gives a page to each group that meets a rule.
 func (t *Tracker) pageByRules() {
+	t.sides(Fault, side.makeUpPortPages)
 	for _, rule := range t.policy.Page {
 		t.sides(Fault, func(s side) {
 			for _, g := range s.groupsFor(rule) {
-				s.pageFor(g)
+				s.pageFor(rule, g)
 			}
 		})
 	}
 }
 
-// A ruledGroup is some lines that alert, and share a label.
-type ruledGroup struct {
-	label facts.Label
-	cluster
-}
-
-// groupsFor returns the lines that meet a rule, and for which no page stands.
-func (s side) groupsFor(rule PageRule) []*ruledGroup {
-	type key struct {
-		value string
-		in    *tracked
-		line  uint32
+// pageFor moves a group to its page. A warning that is left with no line becomes part of that.
+func (s side) pageFor(rule PageRule, g *ruledGroup) {
+	page := s.formerPage(rule, g)
+	if page == nil {
+		page = s.beginPage(g)
 	}
-	var groups []*ruledGroup
-	byKey, labels := map[key]*ruledGroup{}, s.labels.Scanning()
-	for source, p := range s.unpagedFaults() {
-		for line := range p.Lines.All() {
-			k := key{value: labels.Label(line, rule.name())}
-			switch {
-			case k.value == "", rule.By == "" && !strings.EqualFold(k.value, rule.Label.Value):
-				continue
-			case rule.By != "":
-			case p.from == nil || p.from.Scattered:
-				k.line = line
-			default:
-				k.in = p.from
-			}
-			if byKey[k] == nil {
-				byKey[k] = &ruledGroup{label: facts.Label{Name: rule.name(), Value: k.value}}
-				groups = append(groups, byKey[k])
-			}
-			byKey[k].push(source, p, line)
-			byKey[k].lines++
+	if page.State == Recovering && s.window-page.Since >= shortestHold {
+		page.note(EventSpread) // Its lines were well for long enough to resolve it.
+	}
+	page.again = page.again || page.Lines == 0
+	s.move(page, g.parts...)
+	s.settle(page, s.topology.around(LinesOf(page.cohorts)), g.first())
+	var emptied []*tracked
+	for _, p := range g.parts {
+		if p.from != nil && p.from.Lines == 0 && !slices.Contains(emptied, p.from) {
+			emptied = append(emptied, p.from)
 		}
 	}
-	groups = slices.DeleteFunc(groups, func(g *ruledGroup) bool { return g.lines < rule.Lines })
-	if rule.Share == 0 {
-		return groups
+	for _, c := range emptied {
+		if c.isNew {
+			s.withdraw(c, page)
+		} else if c.endsWithItsLines() {
+			s.merge(c, page)
+		}
 	}
-	s.findMembers(groups)
-	return slices.DeleteFunc(groups, func(g *ruledGroup) bool {
-		live := s.members[g.label].CountIn(func(at int) uint64 { return s.active.Word(at) &^ s.history.off.now(at) })
-		return float64(g.lines) < rule.Share*float64(live)-1e-9
+}
+
+// endsWithItsLines reports whether an incident is a warning about some lines. The pool is about whichever come.
+func (c *tracked) endsWithItsLines() bool {
+	return c.Severity != Critical && (!c.Scattered || c.gathersByLabel())
+}
+
+// formerPage returns the page that a group continues or brings back, or nil. One value of a label has one page.
+// A label's lines go to the page that has had them, or to the one that the same outage of a place has just raised.
+func (s side) formerPage(rule PageRule, g *ruledGroup) (found *tracked) {
+	lines := linesOfParts(g.parts)
+	for _, c := range s.cases {
+		if !c.Ruled || !s.owns(c) || !rule.gives(c.pagedLabel()) {
+			continue
+		}
+		same := c.pagedLabel() == g.label
+		if rule.By == "" {
+			same = len(lines.Without(c.ever)) == 0 || s.cameFrom(c, g.parts[0].from)
+		}
+		if same && (found == nil || found.Lines == 0) {
+			found = c
+		}
+	}
+	return found
+}
+
+// cameFrom reports whether a rule's page went out for lines of a place's young outage.
+func (t *Tracker) cameFrom(c, place *tracked) bool {
+	if place == nil || !place.pagedForPlace() || c.Lines == 0 {
+		return false
+	}
+	began := t.latestOutage(place)
+	inside := t.topology.from(place.site.tier, c.cohorts[0].Lines.First()) == place.site
+	return inside && c.cohorts[0].Onset > began && t.window-began < young
+}
+
+// beginPage makes a page of the oldest warning that has no lines but a group's, so that its ticket goes on. Failing that, it opens one.
+func (s side) beginPage(g *ruledGroup) (page *tracked) {
+	taken := map[*tracked]int{}
+	for _, p := range g.parts {
+		taken[p.from] += p.Lines.Len()
+	}
+	for c, lines := range taken {
+		whole := c != nil && c.endsWithItsLines() && c.Lines == lines
+		if whole && (page == nil || c.ID < page.ID) {
+			page = c
+		}
+	}
+	if page == nil {
+		page = s.open(Fault, s.topology.scope(s.topology.around(linesOfParts(g.parts)), g.first()))
+	}
+	page.Ruled, page.PagedFor, page.Scattered = true, g.label.Name+"="+g.label.Value, false
+	page.Height, page.again = 0, true
+	return page
+}
+
+// withdraw drops an incident that has opened in this window, and has lost its lines to another. Nobody has heard of it,
+// and incidents are numbered without gaps.
+func (t *Tracker) withdraw(c, heir *tracked) {
+	t.unfile(c)
+	t.cases = slices.DeleteFunc(t.cases, func(other *tracked) bool { return other == c })
+	heirID := heir.ID
+	for _, other := range t.cases {
+		if other.MergedInto == c.ID {
+			other.MergedInto = heirID
+		}
+		if other.MergedInto > c.ID {
+			other.MergedInto--
+		}
+		if other.ID > c.ID {
+			other.ID--
+		}
+	}
+	t.next--
+}
+
+// withoutRuled sets apart the lines of a cluster that are in rules' pages.
+func (c cluster) withoutRuled() (_ *cluster, ruled []part) {
+	parts := c.parts
+	c.parts = nil
+	for _, p := range parts {
+		if p.from != nil && p.from.Ruled {
+			ruled = append(ruled, p)
+		} else {
+			c.parts = append(c.parts, p)
+		}
+	}
+	return &c, ruled
+}
+
+// makeUpPage gives a place's warning some lines of rules' pages, if it needs them to page.
+func (t *Tracker) makeUpPage(c *tracked, ruled []part) {
+	short := t.policy.PageLines - c.Lines
+	if c.Severity == Critical || short <= 0 || linesOfParts(ruled).Len() < short {
+		return
+	}
+	t.move(c, ruled...)
+	for _, p := range ruled {
+		if p.from.Lines == 0 {
+			t.merge(p.from, c)
+		}
+	}
+}
+
+// makeUpPortPages does so for ports. Their warnings take whatever fails on them, however much later.
+func (s side) makeUpPortPages() {
+	byPort := map[site][]part{}
+	var ports []site
+	for _, p := range s.ruledParts() {
+		for port, lines := range s.topology.byHolder(p.Lines) {
+			ports, byPort[port] = append(ports, port), append(byPort[port], p.with(lines))
+		}
+	}
+	slices.SortFunc(ports, compareSites)
+	for _, port := range slices.Compact(ports) {
+		warning := s.find(port, func(c *tracked) bool { return port.tier == tierPort && s.admits(c) && c.Lines > 0 })
+		if warning != nil {
+			s.makeUpPage(warning, byPort[port])
+		}
+	}
+}
+
+// meetsItsRule reports whether some lines are enough for a rule's page, by the rules as they are now.
+func (t *Tracker) meetsItsRule(c *tracked, lines lineset.Set) bool {
+	label := c.pagedLabel()
+	return c.Ruled && slices.ContainsFunc(t.policy.Page, func(rule PageRule) bool {
+		if !rule.gives(label) {
+			return false
+		}
+		g := &ruledGroup{label: label}
+		for value, count := range t.countValues(rule, lines) {
+			if value == label.Value || rule.By == "" && value != "" {
+				g.lines += count
+			}
+		}
+		return len(t.meeting(rule, []*ruledGroup{g})) > 0
 	})
 }
 
-// unpagedFaults returns the lines that alert in a warning or among scattered ones, and the clear faults whose tickets are held.
-func (s side) unpagedFaults() []part {
-	parts := []part{{nil, Cohort{s.window, lineset.Select(s.topology.Len(), s.history.clear.Word).In(s.has)}}}
-	for _, c := range s.cases {
-		paged := c.Severity == Critical || c.Lines >= s.policy.PageLines || c.ruled.Name != ""
-		if s.admits(c) && (!paged || c.Scattered) {
-			parts = append(parts, c.parts(math.MinInt64, s.history.failing)...)
-		}
+// wouldPageAgain reports whether a rule would take some lines back at once, if they left its page for tickets.
+func (t *Tracker) wouldPageAgain(c *tracked, lines lineset.Set) bool {
+	if !c.Ruled {
+		return false
 	}
-	return parts
+	if slices.ContainsFunc(t.policy.Page, func(r PageRule) bool { return r.By == c.pagedLabel().Name }) {
+		others := slices.DeleteFunc(side{Tracker: t, kind: Fault, silenced: c.silenced}.ruledParts(), func(p part) bool { return p.from == c })
+		lines = lines.Union(linesOfParts(others))
+	}
+	return t.meetsItsRule(c, lines)
 }
 
-// findMembers looks up all the lines that have some groups' labels. That reads the whole inventory, so the answers stand for young windows.
-func (t *Tracker) findMembers(groups []*ruledGroup) {
-	if t.members == nil || t.window-t.membersSince >= young {
-		t.members, t.membersSince = map[facts.Label]lineset.Set{}, t.window
+// struckByRule is struck for a rule's page: the latest window since which enough lines for the rule have failed.
+func (t *Tracker) struckByRule(c *tracked) int64 {
+	if c.before == nil { // No line has come.
+		return c.Struck
 	}
-	wanted := map[string]*lineset.Set{}
-	for _, g := range groups {
-		if _, known := t.members[g.label]; !known {
-			wanted[g.label.Value] = new(lineset.Set)
+	var lines lineset.Set
+	for _, p := range slices.Backward(c.parts(c.Struck, t.history.failing)) {
+		lines = lines.Union(p.Lines)
+		if t.meetsItsRule(c, lines) {
+			return p.Onset
 		}
 	}
-	if len(wanted) == 0 {
-		return
-	}
-	name, labels := groups[0].label.Name, t.labels.Scanning()
-	for line := range uint32(t.topology.Len()) {
-		if lines := wanted[labels.Label(line, name)]; lines != nil {
-			lines.Push(line)
-		}
-	}
-	for value, lines := range wanted {
-		t.members[facts.Label{Name: name, Value: value}] = *lines
-	}
-}
-
-// pageFor has a group's incident page. Lines that are scattered, or in several, first get the one of their place.
-func (s side) pageFor(g *ruledGroup) {
-	host := g.parts[0].from
-	together := host != nil && !host.Scattered && !slices.ContainsFunc(g.parts, func(p part) bool { return p.from != host })
-	if !together {
-		first := g.first()
-		g.site = s.topology.widen(site{tierLine, first}, first, linesOfParts(g.parts))
-		host = s.house(&g.cluster)
-	}
-	host.ruled = cmp.Or(host.ruled, g.label)
-}
-
-// alertLabels returns those of the rules' AlertLabels that all of an incident's lines have alike, or that it pages for.
-func (t *Tracker) alertLabels(c *tracked) map[string]string {
-	if len(t.policy.AlertLabels) == 0 {
-		return nil
-	}
-	found, lines := map[string]string{}, LinesOf(c.cohorts)
-	if c.Lines > labelSample {
-		lines = sampleOf(lines, labelSample)
-	}
-	for _, name := range t.policy.AlertLabels {
-		value := t.labels.Label(lines.First(), name)
-		if len(lines.Where(func(line uint32) bool { return t.labels.Label(line, name) != value })) == 0 {
-			found[name] = value
-		} else if pagedName, pagedValue, _ := strings.Cut(c.PagedFor, "="); pagedName == name {
-			found[name] = pagedValue
-		}
-	}
-	maps.DeleteFunc(found, func(_, value string) bool { return value == "" })
-	if len(found) == 0 {
-		return nil
-	}
-	return found
+	return c.Struck
 }

@@ -116,6 +116,11 @@ func (t wiring) widen(s site, first uint32, lines lineset.Set) site {
 	return s
 }
 
+// around returns the narrowest site that holds some lines.
+func (t wiring) around(lines lineset.Set) site {
+	return t.widen(site{tierLine, lines.First()}, lines.First(), lines)
+}
+
 func (t wiring) size(s site) int {
 	switch s.tier {
 	case tierLine:

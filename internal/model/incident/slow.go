@@ -40,7 +40,7 @@ func (t *Tracker) unused() *census {
 func (t *Tracker) unpaged(mask lineset.Mask) (parts []part) {
 	for _, c := range t.cases {
 		paged := c.Severity == Critical || c.Lines >= t.policy.PageLines // The latter pages as this window ends.
-		if !paged || c.Scattered && !c.whole && t.window > c.Settles {
+		if !paged || c.Ruled || c.Scattered && !c.whole && t.window > c.Settles {
 			parts = append(parts, c.parts(math.MinInt64, mask)...)
 		}
 	}

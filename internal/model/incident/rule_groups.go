@@ -1,0 +1,178 @@
+package incident
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+// A ruledGroup is some lines that alert, share a label, and have no page that stands for them.
+type ruledGroup struct {
+	label facts.Label
+	cluster
+	// others counts the lines that help it to meet its rule, but stay in the pages that they have.
+	others int
+}
+
+// valueOf returns the value of the label by which a rule groups a line, or "" if the rule is not for that line.
+func (r PageRule) valueOf(labels *facts.Table, line uint32) string {
+	value := labels.Label(line, r.name())
+	if r.By == "" && !strings.EqualFold(value, r.Label.Value) {
+		return ""
+	}
+	return value
+}
+
+// groupsFor returns the groups that meet a rule.
+func (s side) groupsFor(rule PageRule) []*ruledGroup {
+	type key struct {
+		value string
+		in    *tracked
+		line  uint32
+	}
+	var groups []*ruledGroup
+	byKey, labels := map[key]*ruledGroup{}, s.labels.Scanning()
+	for source, p := range s.unpagedFaults(rule) {
+		for line := range p.Lines.All() {
+			value := rule.valueOf(labels, line)
+			var k key
+			switch {
+			case value == "":
+				continue
+			case rule.By != "":
+				k.value = value
+			case p.from == nil || p.from.Scattered:
+				k.line = line
+			default:
+				k.in = p.from
+			}
+			if byKey[k] == nil {
+				byKey[k] = &ruledGroup{label: facts.Label{Name: rule.name(), Value: value}}
+				groups = append(groups, byKey[k])
+			}
+			byKey[k].push(source, p, line)
+			byKey[k].lines++
+		}
+	}
+	groups = slices.DeleteFunc(groups, s.isOldNews)
+	s.countOthers(rule, groups)
+	return s.meeting(rule, groups)
+}
+
+// unpagedFaults returns the lines that alert, and for which no page stands as far as a rule goes.
+func (s side) unpagedFaults(rule PageRule) []part {
+	parts := []part{{nil, Cohort{s.window, lineset.Select(s.topology.Len(), s.history.clear.Word).In(s.has)}}}
+	for _, c := range s.cases {
+		if s.admits(c) && c.Lines > 0 {
+			parts = append(parts, c.parts(s.standsThrough(c, rule), s.history.failing)...)
+		}
+	}
+	return parts
+}
+
+// standsThrough returns the last onset of the lines for which a place's page does instead of a rule's. Those are the lines
+// that it had when it went out. It also does for the splitters and cables that show as the rest of its outage is polled.
+func (t *Tracker) standsThrough(c *tracked, rule PageRule) int64 {
+	pagesNow := c.pages || c.widened || slices.Contains(c.events, EventSpread)
+	switch {
+	case c.Scattered, c.Severity != Critical && !t.pagesBySize(c):
+		return math.MinInt64
+	case c.Severity != Critical, pagesNow:
+		return t.window
+	case rule.By == "":
+		return t.latestOutage(c)
+	}
+	return max(c.Settles, t.latestOutage(c)+young-1)
+}
+
+// latestOutage returns the window in which a place's incident last paged, or was struck.
+func (t *Tracker) latestOutage(c *tracked) int64 { return max(c.Paged, t.struck(c)) }
+
+// isOldNews reports whether a group would take lines from a place's page though none of its own has just failed.
+// Whoever has that page has seen them, so a new rule or a new release wakes nobody for them.
+func (t *Tracker) isOldNews(g *ruledGroup) bool {
+	inPage := func(p part) bool { return p.from != nil && p.from.pagedForPlace() }
+	justFailed := func(p part) bool { return p.Onset > t.window-lately }
+	return slices.ContainsFunc(g.parts, inPage) && !slices.ContainsFunc(g.parts, justFailed)
+}
+
+// countOthers finds each group's others. For a label, those are in the same incident. For a value, they are in rules' pages,
+// so that one rule takes nothing from another.
+func (s side) countOthers(rule PageRule, groups []*ruledGroup) {
+	if len(groups) == 0 {
+		return
+	}
+	if rule.By != "" {
+		counts := s.countValues(rule, linesOfParts(s.ruledParts()))
+		for _, g := range groups {
+			g.others = counts[g.label.Value]
+		}
+		return
+	}
+	for _, g := range groups {
+		if from := g.parts[0].from; g.lines < rule.Lines && from != nil && from.pagedForPlace() {
+			labelled := func(line uint32) bool { return hasLabel(s.labels, line, rule.Label) }
+			g.others = LinesOf(from.cohorts).In(s.history.failing).Where(labelled).Len() - g.lines
+		}
+	}
+}
+
+// countValues counts some lines by their value for a rule.
+func (t *Tracker) countValues(rule PageRule, lines lineset.Set) map[string]int {
+	counts, labels := map[string]int{}, t.labels.Scanning()
+	for line := range lines.All() {
+		counts[rule.valueOf(labels, line)]++
+	}
+	return counts
+}
+
+// ruledParts returns the lines that alert in rules' pages.
+func (s side) ruledParts() (parts []part) {
+	for _, c := range s.cases {
+		if c.Ruled && s.owns(c) {
+			parts = append(parts, c.parts(math.MinInt64, s.history.failing)...)
+		}
+	}
+	return parts
+}
+
+// meeting returns those of some groups that have enough lines for a rule.
+func (t *Tracker) meeting(rule PageRule, groups []*ruledGroup) []*ruledGroup {
+	groups = slices.DeleteFunc(groups, func(g *ruledGroup) bool { return g.lines+g.others < rule.Lines })
+	if rule.Share == 0 {
+		return groups
+	}
+	t.findMembers(groups)
+	return slices.DeleteFunc(groups, func(g *ruledGroup) bool {
+		live := t.members[g.label].CountIn(func(at int) uint64 { return t.active.Word(at) &^ t.history.off.now(at) })
+		return float64(g.lines+g.others) < rule.Share*float64(live)-1e-9
+	})
+}
+
+// findMembers looks up all the lines that have some groups' labels. That reads the whole inventory, so the answers stand for young windows.
+func (t *Tracker) findMembers(groups []*ruledGroup) {
+	if t.members == nil || t.window-t.membersSince >= young {
+		t.members, t.membersSince = map[facts.Label]lineset.Set{}, t.window
+	}
+	wanted := map[string]*lineset.Set{}
+	for _, g := range groups {
+		if _, known := t.members[g.label]; !known {
+			wanted[g.label.Value] = new(lineset.Set)
+		}
+	}
+	if len(wanted) == 0 {
+		return
+	}
+	name, labels := groups[0].label.Name, t.labels.Scanning()
+	for line := range uint32(t.topology.Len()) {
+		if lines := wanted[labels.Label(line, name)]; lines != nil {
+			lines.Push(line)
+		}
+	}
+	for value, lines := range wanted {
+		t.members[facts.Label{Name: name, Value: value}] = *lines
+	}
+}
