@@ -11,9 +11,13 @@ import (
 type Topic uint8
 
 const (
-	_            Topic = iota // 0.5.0 noted here which lines were down at night
-	topicStrays               // by young windows (strays.go)
-	topicRepeats              // the same
+	_              Topic = iota // 0.5.0 noted here which lines were down at night
+	topicStrays                 // by young windows (strays.go)
+	topicRepeats                // the same
+	topicOnsets                 // by windows: the lines that went down, and have no incident (held.go)
+	topicHeld                   // the same for those whose tickets were first held
+	topicUnexcused              // the same for the blind lines that a power cut ceased to excuse (power.go)
+	topicGasped                 // by the onsets of power cuts: their lines that have been off
 	// Topics is how many there are.
 	Topics
 )
@@ -51,6 +55,47 @@ func (d *diary) note(at entry, keep int64, lines lineset.Set) {
 	} else {
 		d.unsaved = append(d.unsaved, Sighting{at.topic, at.slot, oldest, lines})
 	}
+}
+
+// has reports whether anything has been noted on a topic.
+func (d *diary) has(topic Topic) bool { return len(d.slots(topic)) > 0 }
+
+// slots returns those of a topic, oldest first.
+func (d *diary) slots(topic Topic) (slots []int64) {
+	for at := range d.lines {
+		if at.topic == topic {
+			slots = append(slots, at.slot)
+		}
+	}
+	slices.Sort(slots)
+	return slots
+}
+
+// latest sorts some lines by the last slot that has each, oldest first. It leaves out those that none has.
+func (d *diary) latest(topic Topic, lines lineset.Set) (cohorts []Cohort) {
+	if len(lines) == 0 {
+		return nil
+	}
+	wanted := lines.Bitmap()
+	for _, slot := range slices.Backward(d.slots(topic)) {
+		if found := d.lines[entry{topic, slot}].In(wanted.Word); len(found) > 0 {
+			wanted.Exclude(found)
+			cohorts = append(cohorts, Cohort{slot, found})
+		}
+	}
+	slices.Reverse(cohorts)
+	return cohorts
+}
+
+// between returns the lines of a topic's slots from one through another.
+func (d *diary) between(topic Topic, first, last int64) lineset.Set {
+	var cohorts []Cohort
+	for slot := first; slot <= last; slot++ {
+		if lines := d.lines[entry{topic, slot}]; len(lines) > 0 {
+			cohorts = append(cohorts, Cohort{slot, lines})
+		}
+	}
+	return LinesOf(cohorts)
 }
 
 // NewSightings returns those made since the last call. They are saved with the changes.

@@ -8,49 +8,79 @@ import (
 	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
-// A line may be down for a while before it gets an incident: a single one for the rules' TicketAfter, and any for the UpTo of a silence.
-// Both can be longer than Memory, so the Tracker keeps the onsets of such lines. A new leader knows at most Memory windows of
-// each, so it holds them for longer.
+// A line may be down for a while before it gets an incident. Neither kind of wait hides or adds anything:
+//
+//   - Under a silence with an UpTo it is spared, and counts for nothing. Once that cover ends, it is as if it had just gone down.
+//   - Under the rules' TicketAfter only its ticket is held back. It counts wherever it would if it had that ticket.
 
-// followOnsets notes when the lines that are down, and in no incident, went down.
+// holds is what waits in one window.
+type holds struct {
+	spared     lineset.Bitmap // they get no incident yet
+	soonDue    lineset.Set    // those of them whose cover ends within young windows
+	uncovered  lineset.Bitmap // their cover has ended within young windows
+	justDue    lineset.Set    // it has in this one
+	unticketed lineset.Bitmap // they get no ticket of their own yet
+}
+
+// followOnsets notes when the lines that are down, and in no incident, went down. It then finds those that wait.
 func (t *Tracker) followOnsets() {
 	briefs := slices.DeleteFunc(slices.Clone(t.muting.briefs), func(s Silence) bool { return t.now.Sub(s.End()) > t.youngFor(s) })
 	wereSpared := t.spared
-	t.spared, t.unticketed, t.overdue = nil, nil, nil
-	if t.policy.TicketAfter == 0 && len(briefs) == 0 {
-		t.onsets = nil
+	t.holds = holds{}
+	if t.policy.TicketAfter == 0 && len(briefs) == 0 && len(t.heldBack.cohorts) == 0 {
+		t.onsets, t.heldBack = spells{topic: topicOnsets}, spells{topic: topicHeld}
 		return
 	}
-	h, known := &t.history, lineset.NewBitmap(t.topology.Len())
-	stillDown := func(at int) uint64 { return t.free(at) &^ (h.calm(at) | h.off.now(at)) }
-	for n := range t.onsets {
-		t.onsets[n].Lines = t.onsets[n].Lines.In(stillDown)
-		known.Include(t.onsets[n].Lines)
+	h, ids := &t.history, t.topology.Len()
+	lasts := func(at int) uint64 { return t.free(at) &^ h.calm(at) }
+	// A line that fails as its power returns has another trouble, unless it is still under the work that took its power.
+	t.onsets.keep(func(at int) uint64 { return lasts(at) &^ (h.downAfterOff(at) &^ wereSpared.Word(at)) }, ids)
+	t.heldBack.keep(func(at int) uint64 { return lasts(at) &^ h.off.now(at) }, ids)
+	longest := t.policy.TicketAfter
+	for _, s := range briefs {
+		longest = max(longest, s.UpTo)
 	}
-	t.onsets = slices.DeleteFunc(t.onsets, func(c Cohort) bool { return len(c.Lines) == 0 })
 	var byAge [Memory + 1]lineset.Set
-	// A line that has just come back could still get an incident, and a new leader has not seen it go down.
-	troubled := func(at int) uint64 { return (h.down(at) | h.alerted(at)&^h.off.now(at)) & t.free(at) &^ known.Word(at) }
-	for line := range lineset.Select(t.topology.Len(), troubled).All() {
+	for line := range lineset.Select(ids, func(at int) uint64 { return t.troubled(at) &^ t.onsets.lines.Word(at) }).All() {
 		byAge[h.sinceOnset(line)].Push(line)
 	}
 	for age, lines := range byAge {
-		if len(lines) > 0 {
-			t.onsets = append(t.onsets, Cohort{t.window - int64(age) + 1, lines})
-		}
+		t.onsets.begin(Cohort{t.window - int64(age) + 1, lines}, &t.diary, t.windowsToKeep(longest))
 	}
-	t.spared, t.unticketed, t.overdue = known, lineset.NewBitmap(t.topology.Len()), lineset.NewBitmap(t.topology.Len())
-	clear(t.spared)
-	for _, c := range t.onsets {
+	t.spared, t.uncovered, t.unticketed = lineset.NewBitmap(ids), lineset.NewBitmap(ids), lineset.NewBitmap(ids)
+	for _, c := range t.onsets.cohorts {
 		t.hold(c, briefs)
 	}
 	t.unspareCutPorts()
-	t.unspared = t.unspared.Union(lineset.Select(t.topology.Len(), func(at int) uint64 { return wereSpared.Word(at) &^ t.spared.Word(at) }))
+}
+
+// windowsToKeep returns for how long a spell matters, if it may be held for some time.
+func (t *Tracker) windowsToKeep(hold time.Duration) int64 {
+	return int64(hold/t.schedule.Window) + 2*young
+}
+
+// troubled gives the lines that are down or off, and in no incident. One that has just come back could still get one.
+func (t *Tracker) troubled(at int) uint64 {
+	return t.free(at) & (t.history.alerted(at) | t.history.blind.word(at, 0))
+}
+
+// downAfterOff gives the lines that have just gone down, and were off until a recent window.
+func (h *history) downAfterOff(at int) uint64 {
+	if h.off.lately.Word(at) == 0 {
+		return 0
+	}
+	wasDown := h.alerts.word(at, 1) | h.blind.word(at, 1)&^h.off.word(at, 1)
+	return h.down(at) &^ wasDown & h.off.between(at, 1, recent+1)
 }
 
 // sinceOnset returns how many windows have come since a line last went down, with that one, up to Memory.
+// One that is off has been down since it first alerted or was blind, since its equipment may say why a poll later.
 func (h *history) sinceOnset(line uint32) int {
-	down := uint32(h.alerts.past(line) | h.blind.past(line)&^h.off.past(line))
+	off := h.off.past(line)
+	if off&1 != 0 {
+		off = 0
+	}
+	down := uint32(h.alerts.past(line) | h.blind.past(line)&^off)
 	well := bits.TrailingZeros32(down)
 	return min(Memory, well+bits.TrailingZeros32(^(down>>well)))
 }
@@ -75,65 +105,96 @@ func (t *Tracker) unspareCutPorts() {
 // youngFor returns for how long a line that goes down under a brief silence is young. That begins once it is no longer spared.
 func (t *Tracker) youngFor(s Silence) time.Duration { return s.UpTo + young*t.schedule.Window }
 
-// hold adds a cohort's lines to those that wait, if they still do.
+// hold adds a cohort's lines to those that wait, or have lately ceased to.
 func (t *Tracker) hold(c Cohort, briefs []Silence) {
-	downFor := time.Duration(t.window-c.Onset) * t.schedule.Window
-	if downFor < t.policy.TicketAfter {
+	onset, youth := t.schedule.End(c.Onset), young*t.schedule.Window
+	if t.now.Sub(onset) < t.policy.TicketAfter {
 		t.unticketed.Include(c.Lines)
 	}
-	if t.window-c.Onset > young {
-		t.overdue.Include(c.Lines)
-	}
-	var excusing, sparing []Silence
+	var forLong, briefly, justEnded, ended []Silence
 	for _, s := range briefs {
-		if _, began := s.at(t.schedule.End(c.Onset)); !began || downFor > t.youngFor(s) {
+		end := onset.Add(s.UpTo)
+		if s.Lifted != nil && s.Lifted.At.Before(end) {
+			end = s.Lifted.At
+		}
+		left := end.Sub(t.now)
+		if _, began := s.at(onset); !began || left <= -youth {
 			continue
 		}
-		excusing = append(excusing, s)
-		if downFor < s.UpTo && (s.Lifted == nil || t.now.Before(s.Lifted.At)) {
-			sparing = append(sparing, s)
+		switch {
+		case left > youth:
+			forLong = append(forLong, s)
+		case left > 0:
+			briefly = append(briefly, s)
+		case left > -t.schedule.Window:
+			justEnded = append(justEnded, s)
+		default:
+			ended = append(ended, s)
 		}
 	}
-	t.overdue.Exclude(t.heldBy(excusing, c.Lines))
-	t.spared.Include(t.heldBy(sparing, c.Lines))
-}
-
-// notePassedOver runs once a window's faults have been placed.
-func (t *Tracker) notePassedOver() {
-	before := t.passedOver
-	t.passedOver = nil
-	if t.unticketed == nil {
-		return
+	rest := c.Lines
+	take := func(silences []Silence) lineset.Set {
+		lines := t.heldBy(silences, rest)
+		if len(lines) > 0 {
+			rest = rest.Without(lines)
+		}
+		return lines
 	}
-	t.passedOver = lineset.Select(t.topology.Len(), func(at int) uint64 {
-		return t.history.clear.Word(at) & t.free(at) & (before.Word(at) | ^t.waiting.Word(at))
-	}).Bitmap()
+	long, soon, just, earlier := take(forLong), take(briefly), take(justEnded), take(ended)
+	t.spared.Include(long.Union(soon))
+	t.uncovered.Include(just.Union(earlier))
+	t.soonDue, t.justDue = t.soonDue.Union(soon), t.justDue.Union(just)
 }
 
-// newlyDark gives the lines that have just lost their verdicts, and those that are still without as their excuse ends.
-// The second kind would otherwise be found port by port, with a page for each.
-func (t *Tracker) newlyDark() lineset.Mask {
-	h := &t.history
-	lost, unexcused := h.lost(shortestDark, longestDark), t.unspared.Union(h.off.lapsed).Bitmap()
-	return func(at int) uint64 { return lost(at) | unexcused.Word(at)&h.gone(at) }
+// unexcused gives the lines that are still without verdicts, and whose excuse for that has ended within young windows.
+// They count as newly blind, so they add up as they would have without it.
+func (t *Tracker) unexcused() lineset.Mask {
+	afterPower := t.diary.between(topicUnexcused, t.window-young+1, t.window).Bitmap()
+	return func(at int) uint64 {
+		if lines := afterPower.Word(at) | t.uncovered.Word(at); lines != 0 {
+			return lines & t.history.gone(at)
+		}
+		return 0
+	}
 }
 
-// withoutHeld leaves out the lines whose tickets are held. One that keeps coming and going is no reboot, and no page is held.
-func (s side) withoutHeld(parts []part) []part {
+// justUnexcused returns those whose excuse has ended in this window.
+func (t *Tracker) justUnexcused() lineset.Set {
+	return t.justDue.Union(t.diary.lines[entry{topicUnexcused, t.window}])
+}
+
+// newlyDark gives the lines that have been without verdicts for at least so many windows, and are young or unexcused.
+func (t *Tracker) newlyDark(shortest int) lineset.Mask {
+	lost, unexcused := t.history.lost(shortest, longestDark), t.unexcused()
+	return func(at int) uint64 { return lost(at) | unexcused(at) }
+}
+
+// withoutHeld leaves out the lines whose tickets are held, and gives those whose tickets are due the onsets that they would have had.
+// A line that keeps coming and going is no reboot, and no page is held.
+func (s side) withoutHeld(parts []part) (due []part) {
 	if s.unticketed == nil {
 		return parts
 	}
-	parts = slices.Clone(parts)
-	for n, p := range parts {
-		if p.from == nil {
-			held := p.Lines.In(func(at int) uint64 { return s.unticketed.Word(at) &^ s.history.alerts.fitful(at) })
-			parts[n].Lines = p.Lines.Without(held).Union(held.Where(s.pagesAlone))
+	for _, p := range parts {
+		if p.from != nil {
+			due = append(due, p)
+			continue
 		}
+		held := p.Lines.In(func(at int) uint64 { return s.unticketed.Word(at) &^ s.history.alerts.fitful(at) })
+		held = held.Without(held.Where(s.pagesAlone))
+		s.heldBack.begin(Cohort{s.window, held.In(func(at int) uint64 { return ^s.heldBack.lines.Word(at) })}, &s.diary, s.windowsToKeep(s.policy.TicketAfter))
+		due = append(due, s.heldBack.date(p.with(p.Lines.Without(held)))...)
 	}
-	return parts
+	return due
 }
 
-// heldSince returns the lines that went down before a window, and have had no incident since.
-func (t *Tracker) heldSince(window int64) lineset.Set {
-	return LinesOf(slices.DeleteFunc(slices.Clone(t.onsets), func(c Cohort) bool { return c.Onset >= window }))
+// heldFaults returns the lines that alert, and whose tickets are held, with the onsets that those would have.
+func (t *Tracker) heldFaults() []part {
+	loose := lineset.Select(t.topology.Len(), func(at int) uint64 {
+		if lines := t.heldBack.lines.Word(at); lines != 0 {
+			return lines & t.free(at) & t.history.failing(at) &^ t.history.dark(at)
+		}
+		return 0
+	})
+	return t.heldBack.date(part{nil, Cohort{t.window, loose}})
 }

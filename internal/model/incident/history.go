@@ -17,7 +17,8 @@ type history struct {
 	blind     planes
 	off       offLines // Those count as blind too, since they say as little of a fault. But they are not dark.
 	undecided [recent]lineset.Set
-	issued    [Memory]int    // the line ids that existed, newest first
+	numbers   [Memory]int64  // of the windows, newest first
+	issued    [Memory]int    // the line ids that existed in them
 	unseen    lineset.Bitmap // the lines that were blind or undecided in a recent window
 	never     lineset.Bitmap // the lines that were blind in all of Memory
 
@@ -53,6 +54,8 @@ func (h *history) add(w Window, ids int, decisive float64) {
 	h.off.add(w.Off, ids)
 	h.blind.push(dark)
 	h.blind.backfill(dark, h.issued[0]) // Those have never been seen.
+	copy(h.numbers[1:], h.numbers[:])
+	h.numbers[0] = w.Window
 	copy(h.issued[1:], h.issued[:])
 	copy(h.undecided[1:], h.undecided[:])
 	h.issued[0], h.undecided[0], h.unseen = ids, undecided, dark
@@ -155,9 +158,20 @@ func (h *history) alertingLate(at int) uint64 {
 	return late & h.dark(at)
 }
 
+// unseenSinceOff gives the lines that have been off within Memory, and have had no verdict since. A modem takes a while to start.
+func (h *history) unseenSinceOff(at int) (lines uint64) {
+	still := h.off.lately.Word(at)
+	for age := 0; age < Memory && still != 0; age++ {
+		still &= h.blind.word(at, age)
+		lines |= still & h.off.word(at, age)
+		still &^= lines
+	}
+	return lines
+}
+
 // gone gives the lines that have had a verdict, and have had none for longer than a blip.
 func (h *history) gone(at int) uint64 {
-	return h.measured.Word(at) & h.dark(at) & h.blind.word(at, 1) &^ h.off.lately.Word(at)
+	return h.measured.Word(at) & h.dark(at) & h.blind.word(at, 1) &^ h.unseenSinceOff(at)
 }
 
 // failing gives the lines that alerted in the newest window.
@@ -216,7 +230,7 @@ const lastingDark = 2 * recent
 // A modem that is always off has no verdicts to lose.
 func (h *history) lost(shortest, longest int) lineset.Mask {
 	return func(at int) (lines uint64) {
-		still := h.measured.Word(at) &^ (h.never.Word(at) | h.off.lately.Word(at))
+		still := h.measured.Word(at) &^ (h.never.Word(at) | h.unseenSinceOff(at))
 		for dark := 1; dark <= longest && still != 0; dark++ {
 			if still &= h.blind.word(at, dark-1); dark >= shortest {
 				onlyOnce := ^uint64(0) // One verdict amid none is a blip too.

@@ -22,16 +22,18 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert, silences 
 		t.history.markClear(t.decisive)
 		return t.placeLate()
 	}
-	// Old alerts have no cause. But pings stop a poll before a line is known to be off.
-	faults := t.faultsAmong(alerts).In(func(at int) uint64 { return ^t.history.off.lately.Word(at) })
+	faults, offLater := t.withoutOff(t.faultsAmong(alerts))
 	var changes []Change
-	if standing := faults.In(t.history.unsettled); len(standing) > 0 {
+	if standing := faults.In(t.history.unsettled).Union(t.disownEarlier(faults)); len(standing) > 0 {
 		t.history.clear.Include(standing)
 		changes = t.placeLate()
 	} else if confirmed {
 		changes = t.changes()
 	}
 	unrecorded := t.withoutPastPowerCuts(t.unrecorded(faults), silences)
+	if len(offLater) > 0 && t.askWereOff != nil {
+		unrecorded = t.withFaultsBeforeOff(unrecorded, offLater, silences)
+	}
 	changes = append(changes, t.record(t.withWarned(unrecorded, faults, silences), silences)...)
 	t.muteCovered()
 	return changes

@@ -26,7 +26,7 @@ func (t *Tracker) struck(c *tracked) int64 {
 		return c.Struck
 	}
 	missing, firmIn, steadyIn := t.outageLines(c), map[site]int{}, map[site]int{}
-	had := sync.OnceValue(func() *census { return t.topology.takeCensus([]part{{nil, Cohort{Lines: c.ever.In(t.active.Word)}}}) })
+	had := sync.OnceValue(func() *census { return t.topology.censusOf(c.ever.In(t.active.Word)) })
 	steady := func(at int) uint64 { return t.firm(c)(at) | t.history.alerts.often(at, t.policy.Persist) }
 	for _, cohort := range slices.Backward(c.cohorts) {
 		if cohort.Onset <= c.Struck {

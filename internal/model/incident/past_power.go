@@ -14,8 +14,71 @@ import (
 // A port is judged by so many of its alerting lines, and as many of its others.
 const askedOfPort = 5
 
+const portsAtOnce = askedAtMost / (2 * askedOfPort)
+
 // AskWereOff returns those of some lines that, by most of their collectors, had lost their power by an earlier window.
 type AskWereOff func(window int64, lines lineset.Set) lineset.Set
+
+// withoutOff sorts the lines of some old alerts. Those have no cause, but pings stop a poll before a line is known to be off,
+// and return a little after. So it leaves out the lines that were off about then. It sets apart those that were off in the next
+// published window, long after, since they may have been all along. Being off at any other time excuses nothing.
+func (t *Tracker) withoutOff(lines lineset.Set) (faults, offLater lineset.Set) {
+	h := &t.history
+	suspects := lines.In(h.off.lately.Word)
+	if len(suspects) == 0 {
+		return lines, nil
+	}
+	var offThen lineset.Set
+	next := 0 // the age of the first published window after the alerts
+	for age, window := range h.numbers {
+		if window > t.source {
+			next = age
+		}
+		if t.source-recent <= window && window <= t.source+young {
+			offThen = offThen.Union(suspects.In(h.off.windows[age].Word))
+		}
+	}
+	if h.numbers[next] > t.source {
+		// Collectors take a while to return, so the first word on a line may come later.
+		offLater = suspects.Without(offThen).In(func(at int) (off uint64) {
+			unseen := ^uint64(0)
+			for age := next; age >= 0; age-- {
+				unseen &= h.blind.word(at, age) | h.alerts.word(at, min(Memory-1, int(t.window-h.numbers[age])))
+				off |= unseen & h.off.word(at, age)
+			}
+			return off
+		})
+	}
+	return lines.Without(offThen).Without(offLater), offLater
+}
+
+// withFaultsBeforeOff adds to some past faults those of the lines that were off later, if they page and had their power then.
+// Too few for a page are not worth the questions.
+func (t *Tracker) withFaultsBeforeOff(faults, offLater lineset.Set, silences []Silence) lineset.Set {
+	// A power cut holds them now, which says nothing of their past.
+	lines := offLater.Without(t.linesOfFaults(offLater))
+	if lines = t.withoutPastPowerCuts(lines, silences); len(lines) > 0 && t.severityOwed(lines, silences) == Critical {
+		return faults.Union(lines)
+	}
+	return faults
+}
+
+// linesOfFaults returns those of some lines that are in the incident of a fault.
+func (t *Tracker) linesOfFaults(lines lineset.Set) (held lineset.Set) {
+	wanted := lines.Bitmap()
+	for _, c := range t.cases {
+		if c.Kind == Fault {
+			held = held.Union(LinesOf(c.cohorts).In(wanted.Word))
+		}
+	}
+	return held
+}
+
+// wasCut reports whether a port has been found to have had no power at about the time of the alerts being placed.
+func (t *Tracker) wasCut(port site) bool {
+	window, found := t.pastCuts[port]
+	return found && max(window-t.source, t.source-window) < young
+}
 
 // withoutPastPowerCuts leaves out of some past faults those that a power cut explains, if they would page.
 func (t *Tracker) withoutPastPowerCuts(lines lineset.Set, silences []Silence) lineset.Set {
@@ -23,11 +86,11 @@ func (t *Tracker) withoutPastPowerCuts(lines lineset.Set, silences []Silence) li
 	if t.askWereOff == nil || !pages() {
 		return lines
 	}
-	maps.DeleteFunc(t.pastCuts, func(_ site, window int64) bool { return max(window-t.source, t.source-window) >= young })
+	maps.DeleteFunc(t.pastCuts, func(port site, _ int64) bool { return !t.wasCut(port) })
 	failed := t.topology.byHolder(lines)
 	var unasked []site
 	for port, own := range failed {
-		if _, wasCut := t.pastCuts[port]; wasCut && t.fewOn(port, own) {
+		if t.wasCut(port) && t.fewOn(port, own) {
 			lines = lines.Without(own)
 		} else {
 			unasked = append(unasked, port)
@@ -36,7 +99,7 @@ func (t *Tracker) withoutPastPowerCuts(lines lineset.Set, silences []Silence) li
 	slices.SortFunc(unasked, func(a, b site) int {
 		return cmp.Or(failed[b].Len()-failed[a].Len(), cmp.Compare(a.id, b.id), cmp.Compare(a.tier, b.tier))
 	})
-	for ports := range slices.Chunk(unasked, askedAtMost/(2*askedOfPort)) {
+	for ports := range slices.Chunk(unasked, portsAtOnce) {
 		if !pages() {
 			break
 		}

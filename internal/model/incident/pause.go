@@ -9,7 +9,7 @@ import (
 // A line that keeps failing has no verdict for some minutes after each repair, so it stays in its incident.
 // Its next failure is another outage even so. A line whose poller was away looks the same, so its collectors are asked.
 
-// notePauses finds the pages whose lines have just gone blind because they work again.
+// notePauses finds the pages whose lines are blind because they work again.
 func (t *Tracker) notePauses(paused func(lineset.Set) lineset.Set) {
 	if paused == nil {
 		return
@@ -17,14 +17,10 @@ func (t *Tracker) notePauses(paused func(lineset.Set) lineset.Set) {
 	const each, inAll = 3, 256
 	samples, asked := map[*tracked]lineset.Set{}, lineset.Set(nil)
 	for _, c := range t.cases {
-		due := c.Severity == Critical && t.window%recent == 0
-		if c.muted.By != 0 { // Its silence may end in any window.
-			due = t.window-c.Paused > 1
-		}
-		if !due || c.Kind != Fault || c.count(t.history.dark) == 0 || len(samples) >= inAll/each {
+		if c.Kind != Fault || len(samples) >= inAll/each {
 			continue
 		}
-		lines := LinesOf(c.cohorts).In(func(at int) uint64 { return t.history.dark(at) & t.history.alerts.any(at, recent+1) })
+		lines := t.mayHavePaused(c)
 		if lines.Len() >= min(t.policy.PageLines, c.Lines) && len(lines) > 0 {
 			samples[c] = sampleOf(lines, each)
 			asked = asked.Union(samples[c])
@@ -39,6 +35,24 @@ func (t *Tracker) notePauses(paused func(lineset.Set) lineset.Set) {
 			c.Paused = t.window
 		}
 	}
+}
+
+// mayHavePaused returns the blind lines of an incident that it is time to ask about. A pause mostly begins as alerts end.
+// But it may have begun in missed windows, or while a poller was away, so lines that stay blind are asked about too, more seldom.
+func (t *Tracker) mayHavePaused(c *tracked) lineset.Set {
+	h := &t.history
+	due := c.Severity == Critical && t.window%recent == 0
+	if c.muted.By != 0 { // Its silence may end in any window.
+		due = t.window-c.Paused > 1
+	}
+	if !due || c.count(h.dark) == 0 {
+		return nil
+	}
+	dark := LinesOf(c.cohorts).In(h.dark)
+	if afterOutage := h.deferred != 0; t.window%young == 0 || afterOutage && t.window%recent == 0 {
+		return dark
+	}
+	return dark.In(func(at int) uint64 { return h.alerts.any(at, recent+1) })
 }
 
 // resumePaused gives a new onset to the lines that fail again, after such a pause has lasted for recent windows.

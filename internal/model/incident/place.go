@@ -50,7 +50,7 @@ func (t *Tracker) place(kind Kind) { t.sides(kind, side.place) }
 func (s side) place() {
 	showing, fresh := lineset.Mask(s.history.alerted), lineset.Mask(s.history.alerted)
 	if s.kind == Blind {
-		showing, fresh = s.history.dark, s.newlyDark()
+		showing, fresh = s.history.dark, s.newlyDark(shortestDark)
 	}
 	troubled := lineset.Select(s.topology.Len(), func(at int) uint64 { return s.has(at) & fresh(at) })
 	if repaired := s.repairedWork(); len(repaired) > 0 {
@@ -63,7 +63,11 @@ func (s side) place() {
 	s.takeHeirs(troubled.In(s.history.recentlyIssued).In(g.sure))
 	troubled = s.takeBack(troubled.In(s.free), g.sure)
 
-	parts := []part{{nil, Cohort{s.window, troubled}}}
+	var overdue lineset.Set // Their tickets would be too old to be grouped.
+	if s.kind == Fault {
+		overdue = s.heldBack.through(s.window - young).In(troubled.Bitmap().Word)
+	}
+	parts := []part{{nil, Cohort{s.window, troubled.Without(overdue)}}}
 	var seeds []*tracked
 	for _, c := range s.cases {
 		if c.Lines == 0 || !s.owns(c) {
@@ -81,7 +85,7 @@ func (s side) place() {
 	for _, c := range clusters {
 		s.house(c)
 	}
-	s.scatter(rest, g)
+	s.scatter(rest, overdue.In(g.sure), g)
 }
 
 // grouping prepares for some lines that are in no incident. A line is sure once it has had one for a fault.

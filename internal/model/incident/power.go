@@ -11,8 +11,7 @@ import (
 )
 
 // A line that is off is no fault, and opens nothing by itself. Many that go off together are a power cut, which is one
-// warning. It also holds the few neighbours that failed in the same moment, since a dying gasp can be lost. Those get
-// incidents of their own if they are still down once the power is back.
+// warning. It also holds a few of their neighbours (lost_gasps.go).
 
 // offLines is the recent past of the lines that are off. It is empty until one has been.
 type offLines struct {
@@ -55,19 +54,31 @@ func (t *Tracker) placePower() {
 		return
 	}
 	t.sides(Power, func(s side) {
-		lines := lineset.Select(s.topology.Len(), func(at int) uint64 { return s.history.off.young(at) & s.free(at) & s.covers(at) })
-		if len(lines) > 0 {
+		if lines := s.newlyOff(); len(lines) > 0 {
 			s.housePowerCuts(lines)
 		}
 		s.takeLostGasps()
 	})
+	t.noteGasps()
+}
+
+// newlyOff returns the lines that have just gone off, or are still off as their cover ends. A node is polled in pieces,
+// so those bring with them its lines whose cover is about to end.
+func (s side) newlyOff() lineset.Set {
+	h := &s.history
+	loose := func(at int) uint64 { return h.off.now(at) & s.free(at) & s.covers(at) }
+	lines := lineset.Select(s.topology.Len(), func(at int) uint64 {
+		return loose(at) & (h.off.young(at) | s.uncovered.Word(at)) &^ s.spared.Word(at)
+	})
+	due := s.topology.censusOf(lines.In(s.uncovered.Word))
+	return lines.Union(s.soonDue.In(loose).Where(func(line uint32) bool { return due.in(s.topology.from(tierNode, line)) > 0 }))
 }
 
 // housePowerCuts takes some lines that have just gone off. The grid does not follow the network, so a cut takes all
 // such lines of each node that it touches, and a region's cuts that begin together are one.
 func (s side) housePowerCuts(lines lineset.Set) {
 	touched := map[site]bool{}
-	off := s.topology.takeCensus([]part{{nil, Cohort{Lines: lines}}})
+	off := s.topology.censusOf(lines)
 	for line := range lines.All() {
 		node := s.topology.from(tierNode, line)
 		touched[node] = touched[node] || off.of(s.topology.holding(line), line).lostPower(s.policy.PageLines)
@@ -113,54 +124,52 @@ func (s side) housePowerCut(host *tracked, lines lineset.Set) {
 	s.move(host, part{nil, Cohort{s.window, lines}})
 }
 
-// takeLostGasps gives a power cut the lines that have failed in the same moment as its own, if they are few on their port.
-func (s side) takeLostGasps() {
-	h := &s.history
-	gaspless := func(at int) uint64 { return h.clear.Word(at) & s.covers(at) &^ h.off.lately.Word(at) }
-	suspect := func(at int) uint64 { return gaspless(at) & s.free(at) &^ s.waiting.Word(at) }
-	for _, c := range s.cases {
-		if !s.admits(c) || c.Lines == 0 || c.cohorts[len(c.cohorts)-1].Onset <= s.window-2*young {
-			continue
-		}
-		// Near the end of Memory all onsets look alike, so a line whose ticket is held is not judged again there.
-		suspects := lineset.Select(s.topology.Len(), suspect).Where(func(line uint32) bool {
-			return !s.passedOver.Has(line) || h.downFor(line) <= Memory-recent
-		})
-		if len(suspects) == 0 {
-			return
-		}
-		off := s.topology.byHolder(linesOfParts(c.parts(s.window-2*young, h.off.now)))
-		taken := s.topology.byHolder(linesOfParts(c.parts(s.window-2*young, gaspless)))
-		failed := s.topology.byHolder(suspects.Where(func(line uint32) bool { return off[s.topology.holding(line)] != nil }))
-		for port, lines := range failed {
-			s.judgeGasps(c, lines, taken[port], off[port])
-		}
-	}
-}
-
 // awaitPowerCuts has a few failed lines wait while many others of their node are going off. A port may be polled in pieces,
-// and there is no power cut to join until enough of it has been. A port that has enough of them for a page does not wait.
+// and there is no power cut to join until enough of it has been. No page waits for that.
 func (t *Tracker) awaitPowerCuts() {
 	h := &t.history
+	t.unlikeLostGasps = nil
 	if !h.off.some {
 		return
 	}
 	failed := lineset.Select(t.topology.Len(), func(at int) uint64 { return h.clear.Word(at) & t.free(at) &^ h.off.lately.Word(at) })
-	failed = failed.Where(func(line uint32) bool { return h.downFor(line) <= Memory-recent && !t.pagesAlone(line) })
+	failed = failed.Without(t.unexplained).Where(func(line uint32) bool { return h.downFor(line) <= Memory-recent && !t.pagesAlone(line) })
 	if len(failed) == 0 {
 		return
 	}
-	justOff := lineset.Select(t.topology.Len(), func(at int) uint64 { return h.off.now(at) &^ h.off.windows[recent].Word(at) })
-	census := func(lines lineset.Set) *census { return t.topology.takeCensus([]part{{nil, Cohort{Lines: lines}}}) }
-	justBack := lineset.Select(t.topology.Len(), func(at int) uint64 { return h.off.windows[recent].Word(at) &^ h.off.now(at) })
-	off, back, down := census(justOff), census(justBack), census(failed)
+	census := func(mask lineset.Mask) *census { return t.topology.censusOf(lineset.Select(t.topology.Len(), mask)) }
+	off := census(func(at int) uint64 { return h.off.now(at) &^ h.off.windows[recent].Word(at) })
+	back := census(func(at int) uint64 { return h.off.windows[recent].Word(at) &^ h.off.now(at) })
+	down := t.topology.censusOf(failed)
 	held := failed.Where(func(line uint32) bool {
 		node, port := t.topology.from(tierNode, line), t.topology.holding(line)
 		beyondChurn := off.in(node) >= 3+4*back.in(node) // Where households come and go all day, faults would always wait.
 		goingOff := beyondChurn && 2*down.in(node) <= off.in(node)
 		return goingOff && down.in(port) < t.policy.PageLines
 	})
+	if len(held) == 0 {
+		return
+	}
+	youngOff := census(h.off.young)
+	unlike := failed.Where(func(line uint32) bool {
+		port := t.topology.holding(line)
+		return down.in(port) >= 2 && !couldBeLostGasps(down.in(port), youngOff.in(port))
+	})
+	counted := t.topology.censusOf(unlike.Union(t.youngWarnings()))
+	held = held.Without(unlike.Where(func(line uint32) bool { return counted.in(t.topology.from(tierNode, line)) >= t.policy.PageLines }))
+	t.unlikeLostGasps = unlike.In(held.Word).In(func(at int) uint64 { return ^t.waiting.Word(at) })
 	t.waiting = lineset.Select(t.topology.Len(), t.waiting.Word).Union(held).Bitmap()
+}
+
+// youngWarnings returns the lines that alert in the warnings of ports and nodes, and could yet be part of a page.
+func (t *Tracker) youngWarnings() lineset.Set {
+	var parts []part
+	for _, c := range t.cases {
+		if c.Kind == Fault && c.Severity != Critical && !c.Scattered && c.site.tier > tierLine {
+			parts = append(parts, c.parts(t.window-young, t.history.failing)...)
+		}
+	}
+	return linesOfParts(parts)
 }
 
 // awaitLateNeighbours has a port's few new late alerts wait for the next window, if most of their collectors say that
@@ -184,32 +193,6 @@ func (t *Tracker) awaitLateNeighbours() {
 	t.waiting = waiting.Bitmap()
 }
 
-// judgeGasps takes one port's lines: those that have failed, those that a cut has taken for lost gasps, and those that are off.
-// A port may be polled in pieces, so the ones that were taken count again, and leave if together they are too many.
-func (s side) judgeGasps(c *tracked, failed, taken, off lineset.Set) {
-	h := &s.history
-	for len(failed) > 0 {
-		began := h.downFor(failed.First())
-		together := func(line uint32) bool { return max(h.downFor(line)-began, began-h.downFor(line)) < recent }
-		// A line may be blind until most of its collectors have heard that it is off.
-		blindThen := func(line uint32) bool {
-			return h.downFor(line) <= began && began <= h.blindFor(line) && h.blindFor(line) < Memory
-		}
-		lines, wentOff := failed.Where(together), off.Where(func(line uint32) bool { return together(line) || blindThen(line) }).Len()
-		failed = failed.Without(lines)
-		switch {
-		case wentOff == 0:
-		case !couldBeLostGasps(lines.Len()+taken.Len(), off.Len()):
-			s.move(nil, c.parts(math.MinInt64, taken.Word)...)
-		case couldBeLostGasps(lines.Len(), wentOff):
-			s.move(c, part{nil, Cohort{s.window, lines.Where(func(line uint32) bool { return !s.pagesAlone(line) })}})
-		}
-	}
-}
-
-// couldBeLostGasps reports whether so many failed lines are few beside those that went off. About a tenth of gasps are lost.
-func couldBeLostGasps(failed, off int) bool { return 2*failed <= off || failed <= min(off, 4) }
-
 // byHolder sorts some lines by the narrowest site that they share with others.
 func (t wiring) byHolder(lines lineset.Set) map[site]lineset.Set {
 	sorted := map[site]lineset.Set{}
@@ -224,6 +207,9 @@ func (t wiring) byHolder(lines lineset.Set) map[site]lineset.Set {
 
 // releaseOff lets go of the lines that being off would keep in an incident for no reason.
 func (t *Tracker) releaseOff() {
+	if t.history.deferred&1 == 0 {
+		t.unexcuse(t.history.off.lapsed.In(t.free))
+	}
 	for _, c := range t.cases {
 		switch {
 		case c.Lines == 0:
@@ -235,25 +221,51 @@ func (t *Tracker) releaseOff() {
 	}
 }
 
-// releasePowered lets go of a power cut's lines that have another trouble: those that alert after they were off,
-// and all that are left on a port whose power has been back for Memory windows.
+// unexcuse notes those of some lines that are blind, now that no power cut accounts for that.
+func (t *Tracker) unexcuse(lines lineset.Set) {
+	t.diary.note(entry{topicUnexcused, t.window}, young, lines.In(t.history.gone))
+}
+
+// releasePowered lets go of a power cut's lines that have another trouble: those that alert after they were off, or go blind
+// after they were seen well, the lost gasps that no longer fit it, and all that are left on a port whose power is back.
 func (t *Tracker) releasePowered(c *tracked) {
 	h := &t.history
-	t.move(nil, c.parts(math.MinInt64, func(at int) uint64 { return h.failing(at) & h.off.lately.Word(at) })...)
-	if t.window%recent != 0 { // It is no news of one window.
+	gasped, lost := t.alertingIn(c)
+	t.disown(c, linesOfParts(gasped))
+	justLost := h.lost(shortestDark, shortestDark)
+	t.move(nil, c.parts(math.MinInt64, func(at int) uint64 { return justLost(at) &^ h.alerts.any(at, shortestDark+1) })...)
+	gaspless, reviews := linesOfParts(lost), t.window%recent == 0 // The rest is no news of one window.
+	if len(gaspless) > 0 && (reviews || len(gasped) > 0) {
+		t.disown(c, t.onCutPorts(c, gaspless))
+	}
+	if !reviews {
 		return
 	}
-	census := func(lines lineset.Set) *census { return t.topology.takeCensus([]part{{nil, Cohort{Lines: lines}}}) }
-	had, lately := census(c.ever.In(t.active.Word)), census(c.ever.In(h.off.lately.Word))
-	isCut := func(d *district) bool { return d.lines >= 3 && dominant(d.lines, had.in(d.site)) }
-	goesOn := slices.ContainsFunc(slices.Concat(lately.tiers[:]...), func(d *district) bool { return d.open > 0 && isCut(d) })
+	power := t.powerOf(c)
+	t.disown(c, t.leftBehind(c, gaspless, power))
+	goesOn := slices.ContainsFunc(power.ports(), func(d *district) bool { return power.lately.in(d.site) >= 3 && !power.isBack(d.site) })
 	for _, p := range c.parts(math.MinInt64, all) {
-		t.move(nil, p.with(p.Lines.Where(func(line uint32) bool {
-			port := t.topology.holding(line)
-			return p.Onset < t.window && (!goesOn || !dominant(lately.in(port), had.in(port)))
-		})))
+		left := p.Lines.Where(func(line uint32) bool {
+			return p.Onset < t.window && (!goesOn || power.isBack(t.topology.holding(line)))
+		})
+		t.move(nil, p.with(left))
+		t.unexcuse(left)
 	}
 }
+
+// powerOfPorts counts the lines that a power cut has had, and those of them that have been off within Memory.
+type powerOfPorts struct{ had, lately *census }
+
+func (t *Tracker) powerOf(c *tracked) *powerOfPorts {
+	return &powerOfPorts{t.topology.censusOf(c.ever.In(t.active.Word)), t.topology.censusOf(c.ever.In(t.history.off.lately.Word))}
+}
+
+// ports returns the places that the power cut has had lines in. A node that has no ports counts as one.
+func (p *powerOfPorts) ports() []*district {
+	return slices.DeleteFunc(slices.Concat(p.had.tiers[:]...), func(d *district) bool { return d.open == 0 })
+}
+
+func (p *powerOfPorts) isBack(port site) bool { return !dominant(p.lately.in(port), p.had.in(port)) }
 
 // causeOf returns the cause of an incident that has just got its first lines.
 func (t *Tracker) causeOf(c *tracked, lines lineset.Set) wire.Cause {

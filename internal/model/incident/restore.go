@@ -58,7 +58,9 @@ func (t *Tracker) Restore(next ID, saved []Saved, usual *Usual, inventory *topol
 			c.Paged, c.Struck = c.Window, c.cohorts[len(c.cohorts)-1].Onset
 		}
 	}
-	if t.sortSilenced(); usual != nil {
+	t.recallSpells()
+	t.sortSilenced()
+	if usual != nil {
 		t.usual = *usual
 	} else {
 		t.guessUsual()

@@ -64,7 +64,15 @@ func (s side) groupsFor(rule PageRule) []*ruledGroup {
 
 // unpagedFaults returns the lines that alert, and for which no page stands as far as a rule goes.
 func (s side) unpagedFaults(rule PageRule) []part {
-	parts := []part{{nil, Cohort{s.window, lineset.Select(s.topology.Len(), s.history.clear.Word).In(s.has)}}}
+	h := &s.history
+	sure := lineset.Select(s.topology.Len(), func(at int) uint64 {
+		if held := s.heldBack.lines.Word(at); held != 0 {
+			return h.clear.Word(at) | held&h.failing(at)
+		}
+		return h.clear.Word(at)
+	})
+	unheld := s.unlikeLostGasps.In(func(at int) uint64 { return s.free(at) & s.covers(at) &^ s.spared.Word(at) })
+	parts := []part{{nil, Cohort{s.window, sure.In(s.has).Union(unheld)}}}
 	for _, c := range s.cases {
 		if s.admits(c) && c.Lines > 0 {
 			parts = append(parts, c.parts(s.standsThrough(c, rule), s.history.failing)...)

@@ -61,23 +61,23 @@ func (s side) surges(at site, r rate) bool {
 // gathers reports whether an incident collects single faults, which are too many to list or share a label. It never pages.
 func (c *tracked) gathers() bool { return c.Scattered && c.Severity != Critical && !c.whole }
 
-// scatter places the loose lines that belong to no cluster.
-func (s side) scatter(rest []part, g *grouping) {
+// scatter places the loose lines that belong to no cluster. The overdue ones only wait for their tickets.
+func (s side) scatter(rest []part, overdue lineset.Set, g *grouping) {
 	var scattered []part
-	var fitful, newcomers, overdue, lasted lineset.Set
+	var fitful, newcomers, lasted lineset.Set
 	for _, p := range rest {
 		switch {
 		case p.from == nil && s.kind == Fault:
 			newcomers = s.joinPorts(p.Lines.In(g.sure))
 			fitful = p.Lines.Without(p.Lines.In(g.sure)).Where(func(line uint32) bool { return g.comesAndGoes(s.history.alerts.past(line)) })
 			// A line whose ticket is held stays loose. It counts towards a surge while it is young, and towards the usual rate once.
-			overdue = newcomers.In(s.overdue.Word)
-			scattered = append(scattered, p.with(newcomers.Without(overdue)))
-			newcomers = newcomers.Without(s.heldSince(s.window))
+			scattered = append(scattered, p.with(newcomers))
+			newcomers = newcomers.In(func(at int) uint64 { return ^s.heldBack.lines.Word(at) })
 		case p.from == nil:
 			p.Lines = s.joinPorts(p.Lines)
-			newcomers, scattered = p.Lines.In(s.history.lost(shortestDark, shortestDark)), append(scattered, p)
-			lasted = p.Lines.In(s.history.lost(lastingDark, lastingDark))
+			unexcused := p.Lines.In(s.justUnexcused().Word)
+			newcomers, scattered = p.Lines.In(s.history.lost(shortestDark, shortestDark)).Union(unexcused), append(scattered, p)
+			lasted = p.Lines.In(s.history.lost(lastingDark, lastingDark)).Union(unexcused)
 		case p.from.Scattered || p.from.site.tier == tierLine:
 			scattered = append(scattered, p)
 		}
@@ -107,8 +107,9 @@ func (s side) scatter(rest []part, g *grouping) {
 func (s side) lastingSurge(parts []part) *cluster {
 	s.lasting = true
 	var lasting []part
+	stayed := s.newlyDark(lastingDark)
 	for _, p := range parts {
-		lasting = append(lasting, p.with(p.Lines.In(s.history.lost(lastingDark, longestDark))))
+		lasting = append(lasting, p.with(p.Lines.In(stayed)))
 	}
 	surge, _ := s.surge(lasting)
 	return surge

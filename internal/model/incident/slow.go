@@ -20,8 +20,8 @@ func (t *Tracker) placeSlow() {
 	tooMany := func(d *district, lines int) bool {
 		return dominant(lines, d.size) && d.standsOut(lines) || d.tier <= tierNode && nearlyAll(lines, inService(d.site))
 	}
-	t.eachStricken(t.unpaged(t.history.failing), many)
-	t.eachStricken(t.down(), tooMany)
+	t.eachStricken(append(t.unpaged(t.history.failing), t.heldFaults()...), many)
+	t.eachStricken(append(t.down(), t.heldFaults()...), tooMany)
 }
 
 // down returns the lines that alert or have lost their verdicts, and for which no place's page stands.
@@ -33,7 +33,7 @@ func (t *Tracker) down() []part {
 // unused counts the lines that have never had a verdict. Most are not in service.
 func (t *Tracker) unused() *census {
 	lines := lineset.Select(t.topology.Len(), func(at int) uint64 { return t.free(at) &^ t.history.measured.Word(at) })
-	return t.topology.takeCensus([]part{{nil, Cohort{Lines: lines}}})
+	return t.topology.censusOf(lines)
 }
 
 // unpaged returns those lines of a mask that are in an incident, unless that has paged for a place.
@@ -85,17 +85,28 @@ func (s side) houseSlow(c *cluster) {
 	}
 }
 
-// houseOwn houses the lines of a cluster that have the side's kind of trouble. Those in no incident are blind.
+// houseOwn houses the lines of a cluster that have the side's kind of trouble.
 func (s side) houseOwn(c *cluster) {
 	own := cluster{site: c.site}
 	for _, p := range c.parts {
-		if p.from == nil && s.kind == Blind || p.from != nil && p.from.Kind == s.kind {
+		if s.kindOf(p) == s.kind {
 			own.parts, own.lines = append(own.parts, p), own.lines+p.Lines.Len()
 		}
 	}
 	if own.lines > 0 {
 		s.house(&own)
 	}
+}
+
+// kindOf returns the trouble of a part's lines, which is the same for all.
+func (t *Tracker) kindOf(p part) Kind {
+	switch {
+	case p.from != nil:
+		return p.from.Kind
+	case p.Lines.CountIn(t.history.dark) > 0:
+		return Blind
+	}
+	return Fault
 }
 
 // mostlyOld reports whether half of a cluster is no longer young. Young lines are grouped by what else fails with them.
@@ -147,6 +158,10 @@ func (t wiring) takeCensus(parts []part) *census {
 		}
 	}
 	return c
+}
+
+func (t wiring) censusOf(lines lineset.Set) *census {
+	return t.takeCensus([]part{{nil, Cohort{Lines: lines}}})
 }
 
 // of returns the district of a site, which holds a line.

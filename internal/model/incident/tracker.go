@@ -91,13 +91,14 @@ type Tracker struct {
 	silenced   lineset.Bitmap // nil if there are no silences
 	darkPorts  map[site]int   // each port's blind lines in this window, once they have been asked for
 	silencedBy *facts.Table   // the labels by which silenced was found
-	// See held.go. spared lines get no incident yet, and unticketed ones none of their own.
-	onsets             []Cohort
-	spared, unticketed lineset.Bitmap
-	unspared           lineset.Set    // they were spared until this window
-	overdue            lineset.Bitmap // they have been loose for too long to count towards a surge
-	passedOver         lineset.Bitmap // their causes have come, and they have been left loose
-	// See ruled.go.
+	// See held.go. onsets has the lines that are down and in no incident, and heldBack those whose tickets are held.
+	onsets, heldBack spells
+	holds
+	// See lost_gasps.go. unexplained are the lines that a power cut has just been found not to explain.
+	unexplained lineset.Set
+	// unlikeLostGasps are lines that wait for a power cut, though their ports show none.
+	unlikeLostGasps lineset.Set
+	// See rule_groups.go.
 	members      map[facts.Label]lineset.Set
 	membersSince int64
 
@@ -119,7 +120,10 @@ type Tracker struct {
 
 // NewTracker returns a Tracker that knows of no window and no incident.
 func NewTracker(policy Policy, schedule wire.Schedule) *Tracker {
-	return &Tracker{policy: policy, schedule: schedule, next: 1, at: map[site][]*tracked{}, pastCuts: map[site]int64{}, diary: diary{lines: map[entry]lineset.Set{}}}
+	return &Tracker{
+		policy: policy, schedule: schedule, next: 1, at: map[site][]*tracked{}, pastCuts: map[site]int64{},
+		diary: diary{lines: map[entry]lineset.Set{}}, onsets: spells{topic: topicOnsets}, heldBack: spells{topic: topicHeld},
+	}
 }
 
 // Last returns the last window that the Tracker has taken or recalled, or 0.
@@ -147,7 +151,6 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	t.awaitPowerCuts()
 	t.place(Fault)
 	t.pageByRules()
-	t.notePassedOver()
 	t.resumeRested(w.AroundOutage)
 	if w.Status == wire.Published {
 		t.measureLone(w.Warming)
@@ -194,7 +197,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 		t.resilence(before)
 	}
 	t.window, t.source, t.now = w.Window, w.Window, t.schedule.End(w.Window).UTC()
-	t.darkPorts, t.unspared, t.lost = nil, nil, w.Lost
+	t.darkPorts, t.unexplained, t.lost = nil, nil, w.Lost
 	t.askCauses, t.askPolls, t.askWereOff = w.Causes, w.Polls, w.WereOff
 	t.history.add(t.readPlaces(w), t.topology.Len(), t.decisive)
 	t.history.markWork(t.silenced)
