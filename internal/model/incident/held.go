@@ -25,7 +25,6 @@ type holds struct {
 // followOnsets notes when the lines that are down, and in no incident, went down. It then finds those that wait.
 func (t *Tracker) followOnsets() {
 	briefs := slices.DeleteFunc(slices.Clone(t.muting.briefs), func(s Silence) bool { return t.now.Sub(s.End()) > t.youngFor(s) })
-	wereSpared := t.spared
 	t.holds = holds{}
 	if t.policy.TicketAfter == 0 && len(briefs) == 0 && len(t.heldBack.cohorts) == 0 {
 		t.onsets, t.heldBack = spells{topic: topicOnsets}, spells{topic: topicHeld}
@@ -33,8 +32,8 @@ func (t *Tracker) followOnsets() {
 	}
 	h, ids := &t.history, t.topology.Len()
 	lasts := func(at int) uint64 { return t.free(at) &^ h.calm(at) }
-	// A line that fails as its power returns has another trouble, unless it is still under the work that took its power.
-	t.onsets.keep(func(at int) uint64 { return lasts(at) &^ (h.downAfterOff(at) &^ wereSpared.Word(at)) }, ids)
+	anew := t.downAnew(briefs).Bitmap()
+	t.onsets.keep(func(at int) uint64 { return lasts(at) &^ anew.Word(at) }, ids)
 	t.heldBack.keep(func(at int) uint64 { return lasts(at) &^ h.off.now(at) }, ids)
 	longest := t.policy.TicketAfter
 	for _, s := range briefs {
@@ -62,6 +61,15 @@ func (t *Tracker) windowsToKeep(hold time.Duration) int64 {
 // troubled gives the lines that are down or off, and in no incident. One that has just come back could still get one.
 func (t *Tracker) troubled(at int) uint64 {
 	return t.free(at) & (t.history.alerted(at) | t.history.blind.word(at, 0))
+}
+
+// downAnew returns the lines that fail as their power returns. That is another trouble, unless the work that took their power still covers them.
+func (t *Tracker) downAnew(briefs []Silence) (lines lineset.Set) {
+	for _, p := range t.onsets.date(part{nil, Cohort{t.window, lineset.Select(t.topology.Len(), t.history.downAfterOff)}}) {
+		covers := t.coversOf(p.Onset, briefs)
+		lines = lines.Union(p.Lines.Without(t.heldBy(slices.Concat(covers.forLong, covers.briefly), p.Lines)))
+	}
+	return lines
 }
 
 // downAfterOff gives the lines that have just gone down, and were off until a recent window.
@@ -105,34 +113,41 @@ func (t *Tracker) unspareCutPorts() {
 // youngFor returns for how long a line that goes down under a brief silence is young. That begins once it is no longer spared.
 func (t *Tracker) youngFor(s Silence) time.Duration { return s.UpTo + young*t.schedule.Window }
 
-// hold adds a cohort's lines to those that wait, or have lately ceased to.
-func (t *Tracker) hold(c Cohort, briefs []Silence) {
-	onset, youth := t.schedule.End(c.Onset), young*t.schedule.Window
-	if t.now.Sub(onset) < t.policy.TicketAfter {
-		t.unticketed.Include(c.Lines)
-	}
-	var forLong, briefly, justEnded, ended []Silence
+// covers sorts the brief silences under which a spell began, by when they cease to spare it. Young windows count as brief.
+type covers struct{ forLong, briefly, justEnded, latelyEnded []Silence }
+
+func (t *Tracker) coversOf(onset int64, briefs []Silence) (c covers) {
+	began, youth := t.schedule.End(onset), young*t.schedule.Window
 	for _, s := range briefs {
-		end := onset.Add(s.UpTo)
+		end := began.Add(s.UpTo)
 		if s.Lifted != nil && s.Lifted.At.Before(end) {
 			end = s.Lifted.At
 		}
 		left := end.Sub(t.now)
-		if _, began := s.at(onset); !began || left <= -youth {
+		if left <= -youth {
 			continue
 		}
-		switch {
+		switch _, inForce := s.at(began); {
+		case !inForce:
 		case left > youth:
-			forLong = append(forLong, s)
+			c.forLong = append(c.forLong, s)
 		case left > 0:
-			briefly = append(briefly, s)
+			c.briefly = append(c.briefly, s)
 		case left > -t.schedule.Window:
-			justEnded = append(justEnded, s)
+			c.justEnded = append(c.justEnded, s)
 		default:
-			ended = append(ended, s)
+			c.latelyEnded = append(c.latelyEnded, s)
 		}
 	}
-	rest := c.Lines
+	return c
+}
+
+// hold adds a cohort's lines to those that wait, or have lately ceased to. The longest cover of each counts.
+func (t *Tracker) hold(c Cohort, briefs []Silence) {
+	if t.now.Sub(t.schedule.End(c.Onset)) < t.policy.TicketAfter {
+		t.unticketed.Include(c.Lines)
+	}
+	covers, rest := t.coversOf(c.Onset, briefs), c.Lines
 	take := func(silences []Silence) lineset.Set {
 		lines := t.heldBy(silences, rest)
 		if len(lines) > 0 {
@@ -140,9 +155,10 @@ func (t *Tracker) hold(c Cohort, briefs []Silence) {
 		}
 		return lines
 	}
-	long, soon, just, earlier := take(forLong), take(briefly), take(justEnded), take(ended)
+	long, soon := take(covers.forLong), take(covers.briefly)
+	just, lately := take(covers.justEnded), take(covers.latelyEnded)
 	t.spared.Include(long.Union(soon))
-	t.uncovered.Include(just.Union(earlier))
+	t.uncovered.Include(just.Union(lately))
 	t.soonDue, t.justDue = t.soonDue.Union(soon), t.justDue.Union(just)
 }
 

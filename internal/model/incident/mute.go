@@ -181,6 +181,9 @@ func (t *Tracker) overran(c *tracked) (o overrun) {
 		}
 		alerted := e.Lines.In(t.alertedSince(e.due))
 		dark := e.Lines.In(func(at int) uint64 { return t.history.dark(at) | t.history.undecided[0].Word(at) })
+		if c.Kind == Power {
+			dark = dark.Union(e.Lines.In(t.history.off.now))
+		}
 		missed := t.history.deferred
 		if !e.lifted && missed.last(recent+1) != 0 { // Collectors are still returning.
 			o.waits = o.waits || len(dark) > 0 || missed&1 != 0
@@ -207,16 +210,16 @@ func (t *Tracker) overran(c *tracked) (o overrun) {
 		o.well = append(o.well, p.with(p.Lines.Without(standing)))
 	}
 	o.standing = slices.DeleteFunc(o.standing, part.empty)
-	o.calls = t.callsFor(c, standing.Len())
+	o.calls = t.callsFor(c, standing)
 	return o
 }
 
-// callsFor reports whether so many lines that are down deserve all the attention that their incident would get.
-func (t *Tracker) callsFor(c *tracked, down int) bool {
+// callsFor reports whether some lines that are down deserve all the attention that their incident would get.
+func (t *Tracker) callsFor(c *tracked, down lineset.Set) bool {
 	if critical := c.Severity == Critical || t.pagesBySize(c); !critical {
 		return true
 	}
-	return down >= min(t.policy.PageLines, max(c.Height, c.Lines)) || t.pagesWithSibling(c, down)
+	return down.Len() >= min(t.policy.PageLines, max(c.Height, c.Lines)) || t.pagesWithSibling(c, down.Len()) || t.wouldPageAgain(c, down)
 }
 
 // alertedSince gives the lines that have alerted in a recent window, from one on.

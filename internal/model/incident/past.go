@@ -16,6 +16,8 @@ func (t *Tracker) unrecorded(lines lineset.Set) lineset.Set {
 	for _, c := range t.cases {
 		if c.Kind == Blind || c.muted.By != 0 {
 			unheard = unheard.Union(LinesOf(c.cohorts).In(lines.Word))
+		} else if c.Kind == Power { // Its lost gasps are accounted for. That its other lines are off says nothing of their past.
+			unheard = unheard.Union(LinesOf(c.cohorts).In(t.history.off.lately.Word).In(lines.Word))
 		}
 	}
 	lines = lines.In(t.free).Union(unheard)

@@ -55,23 +55,11 @@ func (t *Tracker) withoutOff(lines lineset.Set) (faults, offLater lineset.Set) {
 // withFaultsBeforeOff adds to some past faults those of the lines that were off later, if they page and had their power then.
 // Too few for a page are not worth the questions.
 func (t *Tracker) withFaultsBeforeOff(faults, offLater lineset.Set, silences []Silence) lineset.Set {
-	// A power cut holds them now, which says nothing of their past.
-	lines := offLater.Without(t.linesOfFaults(offLater))
-	if lines = t.withoutPastPowerCuts(lines, silences); len(lines) > 0 && t.severityOwed(lines, silences) == Critical {
+	lines := t.withoutPastPowerCuts(t.unrecorded(offLater), silences)
+	if len(lines) > 0 && t.severityOwed(lines, silences) == Critical {
 		return faults.Union(lines)
 	}
 	return faults
-}
-
-// linesOfFaults returns those of some lines that are in the incident of a fault.
-func (t *Tracker) linesOfFaults(lines lineset.Set) (held lineset.Set) {
-	wanted := lines.Bitmap()
-	for _, c := range t.cases {
-		if c.Kind == Fault {
-			held = held.Union(LinesOf(c.cohorts).In(wanted.Word))
-		}
-	}
-	return held
 }
 
 // wasCut reports whether a port has been found to have had no power at about the time of the alerts being placed.

@@ -133,7 +133,7 @@ func (t *Tracker) awaitPowerCuts() {
 		return
 	}
 	failed := lineset.Select(t.topology.Len(), func(at int) uint64 { return h.clear.Word(at) & t.free(at) &^ h.off.lately.Word(at) })
-	failed = failed.Without(t.unexplained).Where(func(line uint32) bool { return h.downFor(line) <= Memory-recent && !t.pagesAlone(line) })
+	failed = failed.Where(func(line uint32) bool { return h.downFor(line) <= Memory-recent && !t.pagesAlone(line) })
 	if len(failed) == 0 {
 		return
 	}
@@ -141,7 +141,7 @@ func (t *Tracker) awaitPowerCuts() {
 	off := census(func(at int) uint64 { return h.off.now(at) &^ h.off.windows[recent].Word(at) })
 	back := census(func(at int) uint64 { return h.off.windows[recent].Word(at) &^ h.off.now(at) })
 	down := t.topology.censusOf(failed)
-	held := failed.Where(func(line uint32) bool {
+	held := failed.Without(t.unexplained).Where(func(line uint32) bool {
 		node, port := t.topology.from(tierNode, line), t.topology.holding(line)
 		beyondChurn := off.in(node) >= 3+4*back.in(node) // Where households come and go all day, faults would always wait.
 		goingOff := beyondChurn && 2*down.in(node) <= off.in(node)
