@@ -15,15 +15,14 @@ import (
 func (s side) takeLostGasps() {
 	h := &s.history
 	gaspless := func(at int) uint64 { return h.clear.Word(at) & s.covers(at) &^ h.off.lately.Word(at) }
-	suspect := func(at int) uint64 { return gaspless(at) & s.free(at) &^ (s.waiting.Word(at) | s.unexplained.Word(at)) }
+	suspect := func(at int) uint64 { // A line whose ticket is held has been judged already.
+		return gaspless(at) & s.free(at) &^ (s.waiting.Word(at) | s.unexplained.Word(at) | s.heldBack.lines.Word(at))
+	}
 	for _, c := range s.cases {
 		if !s.admits(c) || c.Lines == 0 || c.cohorts[len(c.cohorts)-1].Onset <= s.window-2*young {
 			continue
 		}
-		// Near the end of Memory all onsets look alike, so a line whose ticket is held is not judged again there.
-		suspects := lineset.Select(s.topology.Len(), suspect).Where(func(line uint32) bool {
-			return !s.heldBack.lines.Has(line) || h.downFor(line) <= Memory-recent
-		})
+		suspects := lineset.Select(s.topology.Len(), suspect)
 		if len(suspects) == 0 {
 			return
 		}

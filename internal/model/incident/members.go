@@ -36,7 +36,7 @@ type pending struct {
 	reason    wire.Reason           // its new one, if its lines have shifted to another cause
 	confirmed bool                  // its Confirmed has changed
 	before    map[int64]lineset.Set // the cohorts that changed, as they were
-	heirs     lineset.Set           // the lines that it has taken back under new ids
+	heirs     lineset.Set           // the lines that are no news to it, such as those that it has taken back under new ids
 	events    []EventType
 }
 

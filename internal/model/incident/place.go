@@ -33,7 +33,8 @@ func (s side) covers(at int) uint64 {
 }
 
 func (s side) has(at int) uint64 {
-	return s.free(at) & s.covers(at) &^ (s.history.off.now(at) | s.waiting.Word(at) | s.spared.Word(at))
+	waits := s.waiting.Word(at) &^ s.heldBack.lines.Word(at) // Those have had their wait.
+	return s.free(at) & s.covers(at) &^ (s.history.off.now(at) | waits | s.spared.Word(at))
 }
 
 // owns reports whether an incident is one for the side's lines.
@@ -61,6 +62,9 @@ func (s side) place() {
 	}
 	g := s.grouping(troubled)
 	s.takeHeirs(troubled.In(s.history.recentlyIssued).In(g.sure))
+	if s.kind == Blind {
+		s.takeDarkSinceOff(troubled)
+	}
 	troubled = s.takeBack(troubled.In(s.free), g.sure)
 
 	var overdue lineset.Set // Their tickets would be too old to be grouped.

@@ -226,6 +226,25 @@ func (t *Tracker) unexcuse(lines lineset.Set) {
 	t.diary.note(entry{topicUnexcused, t.window}, young, lines.In(t.history.gone))
 }
 
+// takeDarkSinceOff gives a blind incident those of some lines that were off when its place went dark. They count as blind
+// only Memory windows later, and are no news then.
+func (s side) takeDarkSinceOff(dark lineset.Set) {
+	dark = dark.In(s.diary.between(topicUnexcused, s.window-young+1, s.window).Word)
+	then := s.window - Memory
+	for _, c := range s.cases {
+		if len(dark) == 0 || !s.admits(c) || c.Scattered || c.Severity != Critical {
+			continue
+		}
+		at := slices.IndexFunc(c.cohorts, func(cohort Cohort) bool { return then-young < cohort.Onset && cohort.Onset < then+recent })
+		if at < 0 {
+			continue
+		}
+		lines := dark.In(s.free).Where(func(line uint32) bool { return s.topology.from(c.site.tier, line) == c.site })
+		c.heirs = c.heirs.Union(lines)
+		s.move(c, part{nil, Cohort{c.cohorts[at].Onset, lines}})
+	}
+}
+
 // releasePowered lets go of a power cut's lines that have another trouble: those that alert after they were off, or go blind
 // after they were seen well, the lost gasps that no longer fit it, and all that are left on a port whose power is back.
 func (t *Tracker) releasePowered(c *tracked) {

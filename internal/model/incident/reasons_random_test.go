@@ -86,7 +86,7 @@ func (s *scene) paging() (lines [townLines]bool) {
 	return lines
 }
 
-func TestARulePagesForWhatMeetsItAndTakesNoPageAway(t *testing.T) {
+func TestARulePagesForWhatMeetsItAndForNothingElse(t *testing.T) {
 	t.Parallel()
 	for seed := range *stories / 3 {
 		s, story := labelTown(t, townRules), newMishaps(seed, "cut")
@@ -129,6 +129,32 @@ func TestARulePagesForWhatMeetsItAndTakesNoPageAway(t *testing.T) {
 		}
 		if s.play(800, seen{}); slices.ContainsFunc(s.saved, func(i saved) bool { return i.State.Live() }) {
 			fail("all is well, and some incidents are live")
+		}
+	}
+}
+
+// The same story is told with no policy, with held tickets and with rules.
+func TestAPolicyTakesNoPageAwayAndHeldTicketsAddNone(t *testing.T) {
+	t.Parallel()
+	for seed := range *stories / 3 {
+		plain, held, ruled := labelTown(t, ""), labelTown(t, "ticket_after: 20m"), labelTown(t, townRules)
+		story := newMishaps(seed, "cut", "cut", "off", "dark")
+		for range 400 {
+			w, before := story.next(plain.window+1), slices.Clone(plain.saved)
+			for _, s := range []*scene{plain, held, ruled} {
+				s.play(1, w)
+			}
+			if held.pages() != plain.pages() {
+				t.Fatalf("seed %d, window %d: held tickets make\n%q of\n%q\n%q", seed, plain.window, held.titles(), plain.titles(), story.told)
+			}
+			paging := ruled.paging()
+			for n, i := range plain.saved {
+				rings := i.Kind == incident.Fault && i.pages > 0 && (n >= len(before) || i.pages > before[n].pages)
+				unheard := slices.DeleteFunc(slices.Clone(i.Members), func(line uint32) bool { return paging[line] })
+				if rings && len(unheard) >= 10 {
+					t.Fatalf("seed %d, window %d: rules make\n%q of\n%q\n%q", seed, plain.window, ruled.titles(), plain.titles(), story.told)
+				}
+			}
 		}
 	}
 }

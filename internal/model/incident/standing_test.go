@@ -143,6 +143,15 @@ func TestANodeThatGoesDarkInAPowerCutPagesOnceWheneverItDoes(t *testing.T) {
 	}
 }
 
+func TestHouseholdsThatWereOffAsTheirNodeWentDarkDoNotPageAgain(t *testing.T) {
+	for _, off := range [][]uint32{every(30, 0, 32), span(0, 20)} {
+		s := newScene(t, 10*node)
+		s.play(10, seen{off: off})
+		s.play(100, seen{blind: span(0, node)})
+		s.expectPages(1, "node region-0/node-0 960")
+	}
+}
+
 func TestAPowerCutThatOutlastsItsSilenceGetsItsTicket(t *testing.T) {
 	s := newScene(t, 10*node)
 	play := s.plan(2*time.Minute, incident.Plan{})
