@@ -47,7 +47,7 @@ func (b *backlog) mayGrow(t *tally, m moment) bool {
 	}
 	for i := range t.committees {
 		c := &t.committees[i]
-		obtainable := allSeats(t.activeEpoch)&^c.none | c.merged
+		obtainable := allSeats(t.activeEpoch)&^c.none | c.known | c.merged // A collector may have lost a report that a holder has.
 		if t.needs(i) && count(obtainable) >= t.activeEpoch.Merger.Need() && !c.covers(obtainable) {
 			return true
 		}

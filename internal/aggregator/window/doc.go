@@ -36,6 +36,7 @@
 // Before that, an owner tells the leader which seats it has. If another aggregator has named seats that a view lacks, and
 // those could make a line alert or end its blindness, the leader fetches them and merges them itself. The set waits for that
 // twice at most: for those named before the first views, and for the rest. It fetches about 100,000 lines at most.
+// A new leader gives the holders that have told it nothing 0.2 s to name theirs.
 // Second owners name their copies too. The set waits for those only if it would otherwise call a line blind or undecided.
 // In a storm, the leader fetches the reports of only so many lines at a time.
 //

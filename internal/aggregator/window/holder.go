@@ -88,6 +88,8 @@ type moment struct {
 	resumed, start time.Time
 	// lostAt is the last time that any aggregator was heard from which is now silent.
 	lostAt time.Time
+	// ledSince is when the leader took over. Only its tallies are told.
+	ledSince time.Time
 	// decided says that the window's set is committed.
 	decided bool
 	// silent reports whether an aggregator has missed its heartbeats.

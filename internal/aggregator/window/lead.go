@@ -148,6 +148,7 @@ func (all *liveTallies) step(head *state.Head) time.Duration {
 	unanswered, calm := time.Duration(0), true
 	advance := func(t *tally) moment {
 		m := at(t.key.Window)
+		m.ledSince = all.backlog.beganAt
 		t.rankWeak()
 		if r := t.step(m, members, voters); r != nil {
 			all.broadcast(head, note{Request: r})

@@ -67,13 +67,15 @@ func (b *backlog) begin(at time.Time, known silences) {
 }
 
 // resume takes the end of the last outage. A cluster's first start is none.
+// A small step of the clocks moves an old end too, so no silence since then may be forgotten.
 func (b *backlog) resume(head *state.Head, resumed time.Time) {
 	if resumed.Sub(b.Resumed) <= Outage/2 {
 		return
 	}
-	known := silences{Term: b.Term, Resumed: resumed}
+	known := b.silences
+	known.Resumed = resumed
 	if resumed.After(head.Schedule.Close(head.First)) {
-		known.Last, known.AwayUntil = resumed, resumed.Add(awayPatience)
+		known.Last, known.AwayUntil = later(known.Last, resumed), later(known.AwayUntil, resumed.Add(awayPatience))
 	}
 	b.begin(later(b.beganAt, resumed), known)
 	b.unseen.assumed = false // An outage really takes every seat away.
@@ -91,7 +93,7 @@ func (b *backlog) noteAway(t *tally, m moment) {
 			a.seats, a.assumed = 0, false
 		}
 		absent := c.counted &^ (c.atHand() | c.merged)
-		if silent := t.phase == finished && c.merged == 0 && t.needs(i); silent {
+		if t.phase == finished && t.halfSilent(i) {
 			a.seats, a.assumed, a.until = a.seats|absent, false, later(a.until, m.closed.Add(wire.Cutoff+awayPatience))
 			b.Last = later(b.Last, m.closed)
 		}
@@ -107,6 +109,16 @@ func (b *backlog) noteAway(t *tally, m moment) {
 			b.AwayUntil = later(b.AwayUntil, a.until)
 		}
 	}
+}
+
+// halfSilent reports whether too few of a committee have reported for any of its lines to alert.
+// Where some seats are quarantined, that few can still make a view.
+func (t *tally) halfSilent(committee int) bool {
+	merged := t.committees[committee].merged
+	if merged == 0 {
+		return t.needs(committee)
+	}
+	return count(merged) < t.activeEpoch.Merger.Need()
 }
 
 // hearSilences keeps the newest word. Within a term, only the leader's own can be newer. It needs n.mu.
@@ -133,7 +145,7 @@ func (n *Node) takeOver(now time.Time) silences {
 	defer n.mu.Unlock()
 	known := n.silences
 	if later(known.Resumed, known.Last).After(now.Add(Outage)) { // The cluster's time can be set back.
-		known = silences{}
+		known = silences{Last: earlier(known.Last, now), AwayUntil: earlier(known.AwayUntil, now.Add(awayPatience))}
 	}
 	known.Term = term
 	return known

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -83,4 +84,32 @@ func (r *rig) strayHolder() uint64 {
 		return others[1]
 	}
 	return others[0]
+}
+
+// A new leader has the nearest holders' views at once, and hears later of a report that has gone to a distant one.
+func TestANewLeaderLosesNoWeakFaultWhoseLastReportIsAtADistantAggregator(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		scenario(t, func(t *testing.T, r *rig) {
+			random, weak, far := rand.New(rand.NewPCG(seed, 0)), reportOf(1e-4), r.strayHolder()
+			r.locked(func() { r.slow[far] = time.Duration(20+random.IntN(100)) * ms })
+			for committee := range committees {
+				holder := r.owners(committee)[0]
+				if holder == far {
+					holder = r.owners(committee)[1]
+				}
+				for seat := range seats {
+					if committee == 0 && seat == seats-1 {
+						holder = far
+					}
+					r.post(committee, seat, -time.Second, weak, holder)
+				}
+			}
+			r.at(-20*ms, func() { r.elect(0) })
+			r.at(time.Duration(150+random.IntN(200))*ms, func() { r.elect(1) })
+			if got := r.result(); len(got.found()) != committees {
+				t.Errorf("seed %d: %v", seed, got)
+			}
+		})
+	}
 }

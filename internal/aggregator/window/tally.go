@@ -263,6 +263,7 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 	heard := t.heardByMost(m, voters) && called
 	live, answered := t.live(m, members, heard && t.phase == open && m.now.Sub(lastCall) >= lastWait)
 	wants, news, lacking, mendable := t.wants(m, live, lastCall)
+	lacking = lacking || t.awaitsFarHolders(m, members)
 	if t.phase == gathering && !lacking && !t.recovering(m) && t.awaitLastStrays() {
 		wants, news, lacking, mendable = t.wants(m, live, lastCall)
 	}

@@ -40,6 +40,16 @@ func (t *tally) awaitLastStrays() (found bool) {
 	return found
 }
 
+// awaitsFarHolders reports whether a new leader should wait to be told of more strays. The nearest holders' views come
+// with their votes, while one that is further off has yet to hear who leads. That takes less than a soonestCall.
+func (t *tally) awaitsFarHolders(m moment, members []uint64) bool {
+	if t.phase != gathering || m.now.Sub(m.ledSince) >= soonestCall {
+		return false
+	}
+	unheard := slices.ContainsFunc(members, func(id uint64) bool { return id != t.self && t.holders[id] == nil && !m.silent(id) })
+	return unheard && slices.ContainsFunc(t.committees, func(c committee) bool { return c.view != nil && c.view.unsettled() })
+}
+
 // atHand returns the seats whose reports some holder has told of.
 func (c *committee) atHand() uint64 { return (c.arrived | c.known) & c.counted }
 
