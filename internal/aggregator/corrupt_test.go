@@ -64,3 +64,18 @@ func TestARestoreLacksOnlyTheWindowsOfACorruptBlock(t *testing.T) {
 		}
 	})
 }
+
+// One committee is dead, so every window has an open addendum.
+func TestABackupThatLacksWindowsWithOpenAddendaCanBeRestored(t *testing.T) {
+	lengthy.Test(t)
+	simcluster.Run(t, simcluster.Config{Aggregators: 1, Window: time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		for _, name := range c.CollectorNames()[:4] {
+			c.StartCollector(name, simcluster.Faulty("line-7"))
+		}
+		time.Sleep(8 * time.Minute)
+		lacks := restoreCorrupt(t, c)
+		if _, err := c.Operator().Window(t.Context(), int64(lacks[0].From)); !errors.Is(err, client.ErrGone) {
+			t.Errorf("a window in the gap %+v gave %v", lacks[0], err)
+		}
+	})
+}

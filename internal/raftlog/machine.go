@@ -38,6 +38,8 @@ type Tx interface {
 	// Tidy runs work that only trims. A corrupt block ends that work, but not the command,
 	// so the replica keeps those items, and its disk until the peers can spare it.
 	Tidy(work func(Tx) error) error
+	// WithGaps reads as readers outside a command do: an item that a backup lacked gives ErrLost, where the Tx itself has none.
+	WithGaps() Reader
 }
 
 // Machine gives the log's commands their meaning. Its methods are never called concurrently.

@@ -152,6 +152,8 @@ func (t *tx) Trim(s Stream, seq uint64) {
 	}
 }
 
+func (t *tx) WithGaps() Reader { return &view{store: t.store, source: t.batch} }
+
 func (t *tx) Tidy(work func(Tx) error) error {
 	apart := &tx{view: view{store: t.store, source: t.batch, ofMachine: true}, batch: t.batch}
 	err := apart.outcome(work(apart))

@@ -64,14 +64,14 @@ func (l *Late) amend(c *change, added *wire.AlertList) error {
 
 // keepOnlyAddenda shuts every other open window, and those of which a backup lacks something that a ranking needs.
 func (c *change) keepOnlyAddenda() (failure error) {
-	h := c.head
+	h, stored := c.head, c.tx.WithGaps()
 	keeps := func(missed MissedWindow) bool {
 		if !missed.Addendum {
 			return false
 		}
-		_, setErr := loadRecord(c.tx, missed.Window)
-		_, undecidedErr := countUndecided(c.tx, missed.Window)
-		list, listErr := readLateLink(c.tx, missed.Window)
+		_, setErr := loadRecord(stored, missed.Window)
+		_, undecidedErr := countUndecided(stored, missed.Window)
+		list, listErr := readLateLink(stored, missed.Window)
 		err := errors.Join(setErr, undecidedErr, listErr)
 		if err != nil && !errors.Is(err, ErrLost) {
 			failure = err

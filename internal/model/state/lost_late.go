@@ -37,7 +37,7 @@ func (c *change) rebuildLateLists(lost []raftlog.LostKeys) error {
 
 // rebuildLateList stores those alerts of a window's news that are not on its final list.
 func (c *change) rebuildLateList(window int64, news []uint64) error {
-	link, err := readLateLink(c.tx, window)
+	link, err := readLateLink(c.tx.WithGaps(), window)
 	if errors.Is(err, ErrLost) { // Its addendum is never read without it.
 		return nil
 	} else if err != nil {

@@ -118,6 +118,8 @@ func (d *Disk) Tidy(work func(raftlog.Tx) error) error {
 	return nil
 }
 
+func (d *Disk) WithGaps() raftlog.Reader { return reader{d} }
+
 func (d *Disk) Trimmed(stream raftlog.Stream) (uint64, error) { return d.trimmed[stream], nil }
 
 func (d *Disk) Gaps(stream raftlog.Stream) ([]raftlog.Gap, error) { return d.gaps[stream], nil }
