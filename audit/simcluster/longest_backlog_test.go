@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -242,4 +243,23 @@ func TestACommitteeThatIsCutOffThroughFullOrStalledDisksLosesNoFault(t *testing.
 			})
 		})
 	}
+}
+
+// Three of five members are cut off, and two of those are quarantined meanwhile. The fault is over long before the cut is.
+func TestQuarantiningSilentMembersEndsNoWaitForTheirCommittee(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 1, Collectors: 5, PerLine: 5, Lines: 10, Window: 3 * time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		faulty := c.Schedule.At(time.Now().Add(time.Minute))
+		c.StartCollectors(func(collector string, window int64, lines []string) (fdr.Report, bool) {
+			return simcluster.Faulty(map[bool]string{true: "line-7"}[window == faulty])(collector, window, lines)
+		})
+		time.Sleep(15 * time.Second)
+		silent := c.CollectorNames()[:3]
+		heal := c.Network.Cut(simnet.Touching(silent...))
+		must.Get(c.Operator().Quarantine(t.Context(), client.QuarantineRequest{Collectors: silent[:2]}))
+		time.Sleep(8 * time.Minute)
+		must.Get(c.Operator().Release(t.Context(), silent[:2]...))
+		heal()
+		time.Sleep(2 * time.Minute)
+		expectAlerts(t, c, faulty, faulty, 1)
+	})
 }

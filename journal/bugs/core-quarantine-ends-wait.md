@@ -8,6 +8,7 @@
 
 **Fix.** It is silent whenever fewer seats have reported than an alert needs.
 
-**Test.** `TestTheHorizonRestartsWheneverTooFewSeatsReportToAlert`, for each number of quarantined and reporting seats. It failed before.
+**Test.** `TestTheHorizonRestartsWheneverTooFewSeatsReportToAlert`, for each number of quarantined and reporting seats. `TestQuarantiningSilentMembersEndsNoWaitForTheirCommittee` has the whole story. Both failed before.
+The first fix looked only at finished lists, and passed its unit test while the case still showed: a window with no line in doubt has no list to finish.
 
 **Cost.** Missed windows stay open while such a committee stays so, as they do beside a dead one.

@@ -52,7 +52,7 @@ func TestTheHorizonRestartsWheneverTooFewSeatsReportToAlert(t *testing.T) {
 		head := replica.Head()
 		for reported := 1 + (seats-quarantined)/2; reported <= seats-quarantined; reported++ {
 			live, b := newTally(head, keyOf(head, head.Decided()), 1), &backlog{}
-			live.phase, live.committees[0].merged = finished, 1<<reported-1
+			live.phase, live.committees[0].merged = gathered, 1<<reported-1
 			if b.noteAway(live, moment{now: now, closed: now}); b.Last.Equal(now) != (reported < need) {
 				t.Errorf("with %d seats quarantined and %d reports, the last silence was at %v", quarantined, reported, b.Last)
 			}

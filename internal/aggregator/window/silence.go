@@ -93,7 +93,7 @@ func (b *backlog) noteAway(t *tally, m moment) {
 			a.seats, a.assumed = 0, false
 		}
 		absent := c.counted &^ (c.atHand() | c.merged)
-		if t.phase == finished && t.halfSilent(i) {
+		if t.halfSilent(i) {
 			a.seats, a.assumed, a.until = a.seats|absent, false, later(a.until, m.closed.Add(wire.Cutoff+awayPatience))
 			b.Last = later(b.Last, m.closed)
 		}
@@ -112,13 +112,13 @@ func (b *backlog) noteAway(t *tally, m moment) {
 }
 
 // halfSilent reports whether too few of a committee have reported for any of its lines to alert.
-// Where some seats are quarantined, that few can still make a view.
+// Where some seats are quarantined, that few can still make a view. It may leave no line in doubt, so the window ends with its set.
 func (t *tally) halfSilent(committee int) bool {
 	merged := t.committees[committee].merged
 	if merged == 0 {
-		return t.needs(committee)
+		return t.phase == finished && t.needs(committee)
 	}
-	return count(merged) < t.activeEpoch.Merger.Need()
+	return (t.phase == gathered || t.phase == finished) && count(merged) < t.activeEpoch.Merger.Need()
 }
 
 // hearSilences keeps the newest word. Within a term, only the leader's own can be newer. It needs n.mu.
