@@ -30,8 +30,6 @@ const (
 	mostWork   = 200 * time.Millisecond
 	// fewAlerts is the most late alerts that are tracked while a window is gathered.
 	fewAlerts = 100_000
-	// fewChanges surely fit in one piece.
-	fewChanges = 256
 )
 
 // Runner does the work, for one term of leadership at a time.
@@ -176,6 +174,9 @@ func (p *pass) skipAbandoned(window int64) (int64, error) {
 // resume rebuilds the Tracker that made the committed changes.
 func (p *pass) resume(ctx context.Context, head *state.Head) error {
 	if err := p.yield(ctx); err != nil {
+		return err
+	}
+	if err := p.applyParts(ctx); err != nil { // The last leader may have fallen in a storm.
 		return err
 	}
 	tracking, err := p.Store.Tracking()
@@ -351,10 +352,14 @@ func (p *pass) checkpointDue(window int64) bool {
 func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Change) error {
 	window := max(p.committed, p.tracker.Last())
 	p.heard.explain(changes)
-	command := state.NewTrack(p.committed, window, changes)
+	command, marks := state.NewTrack(p.committed, window, nil), p.tracker.NewMutes()
+	storm := len(changes)+len(marks) > state.PartChanges
+	if !storm {
+		command = state.NewTrack(p.committed, window, changes)
+	}
 	command.AfterLate, command.Late, command.Usual = p.lateSeq, lateSeq, new(p.tracker.Usual())
 	command.AfterMutes = p.mutes
-	if marks := p.tracker.NewMutes(); len(marks) > 0 {
+	if len(marks) > 0 {
 		command.Mute = &state.Mute{At: p.Now().UTC(), Marks: marks}
 		p.mutes++
 	}
@@ -366,7 +371,13 @@ func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Ch
 	}
 	opened, committed := openings(changes), make(chan struct{})
 	p.hold(ctx, opened, committed)
-	if err := p.commitTrack(ctx, command); err != nil {
+	var err error
+	if storm {
+		err = p.commitInParts(ctx, command, changes)
+	} else {
+		err = p.commitInPieces(ctx, command, len(command.Moves) > 0)
+	}
+	if err != nil {
 		return err
 	}
 	close(committed)
@@ -374,16 +385,4 @@ func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Ch
 	p.committed, p.lateSeq, p.work = window, lateSeq, 0
 	p.followUp(ctx, opened)
 	return nil
-}
-
-// commitTrack sends the changes of a storm, or the moves of a large edit, in pieces. The windows would wait for them otherwise.
-func (p *pass) commitTrack(ctx context.Context, track *state.Track) (err error) {
-	commands := []state.Command{track}
-	if len(track.Moves) > 0 || len(track.Changes) > fewChanges {
-		commands, err = state.InPieces(ctx, track)
-	}
-	for ; len(commands) > 0 && err == nil; commands = commands[1:] {
-		_, err = p.Commit(ctx, commands[0])
-	}
-	return err
 }

@@ -11,12 +11,14 @@
 package notify
 
 import (
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 const (
@@ -43,35 +45,37 @@ var names = map[incident.Kind]string{
 
 // alert is one element of the body of POST /api/v2/alerts.
 type alert struct {
-	Labels       labels            `json:"labels"`
-	Annotations  map[string]string `json:"annotations"`
-	StartsAt     time.Time         `json:"startsAt"`
-	EndsAt       time.Time         `json:"endsAt"`
-	GeneratorURL string            `json:"generatorURL,omitempty"`
+	Labels       labels      `json:"labels"`
+	Annotations  annotations `json:"annotations"`
+	StartsAt     time.Time   `json:"startsAt"`
+	EndsAt       time.Time   `json:"endsAt"`
+	GeneratorURL string      `json:"generatorURL,omitempty"`
 }
+
+// annotations stay encoded. As maps, those of a storm would take three times the memory.
+type annotations = json.RawMessage
+
+func annotate(byName map[string]string) annotations { return must.Get(json.Marshal(byName)) }
 
 // noticeLabels name no incident for an outage. So the aggregators that raise one
 // without a leader, and the leader that later records it, raise one alert.
 func noticeLabels(cluster string, id incident.ID, n state.Notice) labels {
-	l := labels{Name: n.Name, Cluster: cluster, Severity: n.Severity, Region: n.Region, Node: n.Node, Cause: n.Cause, More: encodeMore(n.Labels)}
+	l := labelSet{Name: n.Name, Cluster: cluster, Severity: n.Severity, Region: n.Region, Node: n.Node, Cause: n.Cause, More: encodeMore(n.Labels)}
 	if n.Name != outageName {
 		l.Incident = strconv.FormatUint(uint64(id), 10)
 	}
 	if n.Number > 1 {
 		l.Page = strconv.FormatInt(n.Number, 10)
 	}
-	return l
+	return l.shared()
 }
 
 // alert returns a notice as Alertmanager gets it. The end is still to be set if it is to fire.
-func (n *Notifier) alert(i *incident.Incident, notice state.Notice) alert {
-	return alert{
-		Labels: noticeLabels(n.Cluster, i.ID, notice), Annotations: annotations(i), StartsAt: notice.From, EndsAt: notice.Until,
-		GeneratorURL: fmt.Sprintf("%s/#/incident?id=%d", n.Link, i.ID),
-	}
+func (n *Notifier) alert(s *standing, notice state.Notice) alert {
+	return alert{Labels: noticeLabels(n.Cluster, s.ID, notice), Annotations: s.annotations, StartsAt: notice.From, EndsAt: notice.Until, GeneratorURL: s.link}
 }
 
-func annotations(i *incident.Incident) map[string]string {
+func annotationsOf(i *incident.Incident) annotations {
 	a := map[string]string{
 		"summary":  i.Headline(),
 		"scope":    i.Scope.String(),
@@ -102,5 +106,5 @@ func annotations(i *incident.Incident) map[string]string {
 	if i.MergedInto != 0 {
 		a["merged_into"] = strconv.FormatUint(uint64(i.MergedInto), 10)
 	}
-	return a
+	return annotate(a)
 }

@@ -27,7 +27,7 @@ func (n *Notifier) WatchDisk(ctx context.Context, trouble func() (description st
 		case <-ticks:
 		}
 		switch description, urgent := trouble(); {
-		case description == "" && last.Labels.Name != "":
+		case description == "" && last.Labels.get().Name != "":
 			last = alert{}
 			d.offer(&bulletin{})
 		case description != "":
@@ -50,8 +50,8 @@ func (n *Notifier) diskAlert(description string, urgent bool) alert {
 		severity = incident.Critical
 	}
 	return alert{
-		Labels:   labels{Name: diskName, Cluster: n.Cluster, Severity: severity},
+		Labels:   labelSet{Name: diskName, Cluster: n.Cluster, Severity: severity}.shared(),
 		StartsAt: n.Now(), GeneratorURL: n.Console,
-		Annotations: map[string]string{"summary": "the aggregators are running out of disk space", "description": description},
+		Annotations: annotate(map[string]string{"summary": "the aggregators are running out of disk space", "description": description}),
 	}
 }

@@ -4,13 +4,27 @@ import (
 	"encoding/json"
 	"maps"
 	"net/url"
+	"unique"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // labels is an alert's identity. No two notices share it, since Alertmanager does not page for labels that it takes to be firing.
-type labels struct {
+//
+// Many maps have them as keys, so all that are equal share one labelSet.
+type labels struct{ handle unique.Handle[labelSet] }
+
+func (l labelSet) shared() labels { return labels{unique.Make(l)} }
+
+func (l labels) get() labelSet {
+	if l == (labels{}) {
+		return labelSet{}
+	}
+	return l.handle.Value()
+}
+
+type labelSet struct {
 	Name, Cluster, Incident, Region, Node, Page string
 	Severity                                    incident.Severity
 	Cause                                       wire.Cause
@@ -26,7 +40,7 @@ func encodeMore(more map[string]string) string {
 	return query.Encode()
 }
 
-func (l *labels) own() map[string]*string {
+func (l *labelSet) own() map[string]*string {
 	return map[string]*string{
 		"alertname": &l.Name, "cluster": &l.Cluster, "severity": (*string)(&l.Severity), "incident": &l.Incident,
 		"region": &l.Region, "node": &l.Node, "page": &l.Page, "cause": (*string)(&l.Cause),
@@ -34,12 +48,12 @@ func (l *labels) own() map[string]*string {
 }
 
 func (l labels) byName() map[string]string {
-	all := map[string]string{}
-	more, _ := url.ParseQuery(l.More) // encodeMore made it.
+	all, set := map[string]string{}, l.get()
+	more, _ := url.ParseQuery(set.More) // encodeMore made it.
 	for name := range more {
 		all[name] = more.Get(name)
 	}
-	for name, value := range l.own() {
+	for name, value := range set.own() {
 		all[name] = *value
 	}
 	maps.DeleteFunc(all, func(_, value string) bool { return value == "" })
@@ -53,18 +67,24 @@ func (l *labels) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &all); err != nil {
 		return err
 	}
-	for name, value := range l.own() {
+	var set labelSet
+	for name, value := range set.own() {
 		*value = all[name]
 		delete(all, name)
 	}
-	l.More = encodeMore(all)
+	set.More = encodeMore(all)
+	*l = set.shared()
 	return nil
 }
 
 // bare returns the labels that Quorvet always sets, which are enough to tell its alerts apart.
 func (l labels) bare() labels {
-	l.More = ""
-	return l
+	set := l.get()
+	if set.More == "" {
+		return l
+	}
+	set.More = ""
+	return set.shared()
 }
 
 // recognise gives listed alerts the labels with which they were sent, since a proxy may have added some.

@@ -3,7 +3,6 @@ package notify
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -93,11 +92,12 @@ func (n *Notifier) Lead(ctx context.Context) {
 	due := time.NewTimer(0)
 	defer due.Stop()
 	var sent version
+	book := &ledger{Notifier: n}
 	for expired := true; ctx.Err() == nil; {
 		_, changed := n.Store.Watch()
-		if now, err := n.version(); expired || err != nil || now != sent {
+		if now := n.version(); expired || now != sent {
 			sent = now
-			due.Reset(n.send(ctx, d))
+			due.Reset(book.send(ctx, d))
 		}
 		select {
 		case <-changed:
@@ -115,31 +115,25 @@ func (n *Notifier) Lead(ctx context.Context) {
 
 // version changes when the alerts may have.
 type version struct {
-	event uint64
-	// Mutes make no event. Nor does what confirms an incident, for which the rest of this counts just after a restore.
-	tracked state.Progress
-	last    int64
+	incidents state.IncidentMark
+	// What confirms an incident makes no news. So just after a restore every change counts, and every window.
+	last int64
 }
 
-func (n *Notifier) version() (v version, err error) {
-	if v.tracked, err = n.Store.TrackingProgress(); err != nil {
-		return v, err
-	}
+func (n *Notifier) version() version {
+	mark := n.Store.IncidentMark()
 	if head := n.Store.Head(); confirming(head, head.Last-1) {
-		v.last = head.Last
-	} else {
-		v.tracked = state.Progress{Mutes: v.tracked.Mutes}
+		return version{mark, head.Last}
 	}
-	v.event, err = n.Store.LastEvent()
-	return v, err
+	return version{incidents: state.IncidentMark{News: mark.News}}
 }
 
 // send offers all current alerts, and returns how soon to do so again.
-func (n *Notifier) send(ctx context.Context, d *dispatch) time.Duration {
-	b, err := n.update(ctx, d)
-	if n.unreadable.Store(err != nil); err != nil {
+func (l *ledger) send(ctx context.Context, d *dispatch) time.Duration {
+	b, err := l.update(ctx, d)
+	if l.unreadable.Store(err != nil); err != nil {
 		if ctx.Err() == nil {
-			n.Logger.Warn("cannot bring the outbox up to date", "error", err)
+			l.Logger.Warn("cannot bring the outbox up to date", "error", err)
 		}
 		return retry
 	}
@@ -148,26 +142,22 @@ func (n *Notifier) send(ctx context.Context, d *dispatch) time.Duration {
 }
 
 // update commits what has changed of the notices, and returns them.
-func (n *Notifier) update(ctx context.Context, d *dispatch) (*bulletin, error) {
-	p := planner{cluster: n.Cluster, contact: d.contact(), awaits: len(n.Targets) > 0}
+func (l *ledger) update(ctx context.Context, d *dispatch) (*bulletin, error) {
+	p := planner{cluster: l.Cluster, contact: d.contact(), awaits: len(l.Targets) > 0}
+	p.outageNumber = func(window int64) int64 { return d.outageNumber(ctx, window, lastOutageNumber(l.outbox)) }
 	for {
-		outbox, err := n.Store.Outbox()
+		standings, err := l.read()
 		if err != nil {
 			return nil, err
 		}
-		standings, err := n.read(outbox)
+		p.head, p.now = l.Store.Head(), l.Now()
+		changes, err := l.changes(standings, &p)
 		if err != nil {
 			return nil, err
+		} else if len(changes) == 0 && l.outbox.Revision > 0 {
+			return l.bulletin(standings), nil
 		}
-		p.head, p.now = n.Store.Head(), n.Now()
-		p.outageNumber = func(window int64) int64 { return d.outageNumber(ctx, window, lastOutageNumber(outbox)) }
-		changes, err := n.changes(outbox, standings, &p)
-		if err != nil {
-			return nil, err
-		} else if len(changes.Notices) == 0 && outbox.Revision > 0 {
-			return n.bulletin(outbox, standings), nil
-		}
-		if err := n.commit(ctx, changes); err != nil {
+		if err := l.commit(ctx, changes); err != nil {
 			return nil, err
 		}
 	}
@@ -176,88 +166,56 @@ func (n *Notifier) update(ctx context.Context, d *dispatch) (*bulletin, error) {
 // noticesAtOnce is how many incidents' notices one command sets. Windows pass between those of a storm.
 const noticesAtOnce = 1024
 
-func (n *Notifier) commit(ctx context.Context, changes *state.SetNotices) error {
-	if changes.Revision == 0 || len(changes.Notices) <= noticesAtOnce { // The first takes over from an older release, as a whole.
-		_, err := n.Commit(ctx, changes)
-		return err
+func (l *ledger) commit(ctx context.Context, changes map[incident.ID][]state.Notice) error {
+	ids := slices.Sorted(maps.Keys(changes))
+	parts := slices.Collect(slices.Chunk(ids, noticesAtOnce))
+	if l.outbox.Revision == 0 { // The first command takes over from an older release, as a whole.
+		parts = [][]incident.ID{ids}
 	}
-	revision := changes.Revision
-	for ids := range slices.Chunk(slices.Sorted(maps.Keys(changes.Notices)), noticesAtOnce) {
-		part := &state.SetNotices{Revision: revision, Notices: make(map[incident.ID][]state.Notice, len(ids))}
+	for _, ids := range parts {
+		part := &state.SetNotices{Revision: l.outbox.Revision, Notices: make(map[incident.ID][]state.Notice, len(ids))}
 		for _, id := range ids {
-			part.Notices[id] = changes.Notices[id]
+			part.Notices[id] = changes[id]
 		}
-		if _, err := n.Commit(ctx, part); err != nil {
+		if _, err := l.Commit(ctx, part); err != nil {
 			return err
 		}
-		revision++
+		l.note(part)
 	}
 	return nil
 }
 
-func (n *Notifier) changes(outbox state.Outbox, standings []standing, p *planner) (*state.SetNotices, error) {
-	changes := &state.SetNotices{Revision: outbox.Revision, Notices: map[incident.ID][]state.Notice{}}
-	tracked, err := n.Store.Tracked()
+func (l *ledger) changes(standings []*standing, p *planner) (map[incident.ID][]state.Notice, error) {
+	changes := map[incident.ID][]state.Notice{}
+	tracked, err := l.Store.Tracked()
 	for _, s := range standings {
-		before := outbox.Notices[s.ID]
-		if outbox.Revision == 0 {
-			before = formerNotices(&s, n.Schedule.End(tracked))
+		before := l.outbox.Notices[s.ID]
+		if l.outbox.Revision == 0 {
+			before = formerNotices(s, l.Schedule.End(tracked))
 		}
-		if notices := p.plan(&s, before); !reflect.DeepEqual(notices, outbox.Notices[s.ID]) {
-			changes.Notices[s.ID] = notices
+		if notices := p.plan(s, before); !reflect.DeepEqual(notices, l.outbox.Notices[s.ID]) {
+			changes[s.ID] = notices
 		}
 	}
 	return changes, err
 }
 
-func (n *Notifier) bulletin(outbox state.Outbox, standings []standing) *bulletin {
-	b := &bulletin{heard: map[labels]bool{}}
+func (l *ledger) bulletin(standings []*standing) *bulletin {
+	b, now := &bulletin{entries: make([]entry, 0, len(standings)), heard: map[labels]bool{}}, l.Now()
 	for _, s := range standings {
-		for _, notice := range outbox.Notices[s.ID] {
-			e := entry{n.alert(&s.Incident, notice), notice.State, notice.Witnesses}
+		for _, notice := range l.outbox.Notices[s.ID] {
+			e := entry{l.alert(s, notice), notice.State, notice.Witnesses}
 			b.heard[e.Labels] = notice.Heard
 			if s.held && e.state == state.NoticeFiring {
 				e.state = state.NoticeUnconfirmed // It too is neither sent nor ended.
 			}
-			if e.state != state.NoticeEnded || n.Now().Sub(notice.Until) < lifetime {
+			if e.state != state.NoticeEnded || now.Sub(notice.Until) < lifetime {
 				b.entries = append(b.entries, e)
 			}
 		}
 	}
-	slices.SortStableFunc(b.entries, func(a, b entry) int { return cmp.Compare(a.Labels.Severity, b.Labels.Severity) }) // "critical" sorts first.
+	slices.SortStableFunc(b.entries, func(a, b entry) int { return cmp.Compare(a.Labels.get().Severity, b.Labels.get().Severity) }) // "critical" sorts first.
 	return b
-}
-
-// read returns the incidents that are recent or have notices.
-func (n *Notifier) read(outbox state.Outbox) (standings []standing, err error) {
-	var all []incident.Incident
-	now, head := n.Now(), n.Store.Head()
-	held := n.Holds.During(func() { all, err = n.Store.Current(now.Add(-lifetime)) })
-	standings = make([]standing, 0, len(all))
-	for _, i := range all {
-		err = cmp.Or(err, n.muteFormer(&i, outbox))
-		taken, failure := n.taken(&i)
-		standings, err = append(standings, standing{Incident: i, taken: taken, doubt: doubtOf(&i, head), held: held[i.ID]}), cmp.Or(err, failure)
-	}
-	for id := range outbox.Notices {
-		if has(all, id) {
-			continue
-		}
-		old, failure := n.Store.Incident(id, now)
-		if errors.Is(failure, state.ErrNoIncident) {
-			old, failure = &incident.Incident{ID: id, State: incident.Resolved}, nil
-		}
-		if err = cmp.Or(err, failure); failure == nil {
-			standings = append(standings, standing{Incident: *old})
-		}
-	}
-	return standings, err
-}
-
-// has searches incidents that ascend by id.
-func has(incidents []incident.Incident, id incident.ID) bool {
-	_, found := slices.BinarySearchFunc(incidents, id, func(i incident.Incident, id incident.ID) int { return cmp.Compare(i.ID, id) })
-	return found
 }
 
 // taken reports whether a live incident is acknowledged, and has had no news since.

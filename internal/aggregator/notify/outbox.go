@@ -21,6 +21,9 @@ type standing struct {
 	taken bool  // it is acknowledged, and has had no news since
 	doubt doubt // if a restore has brought it back
 	held  bool  // its first page waits for its reason
+	// These are for its alerts.
+	annotations annotations
+	link        string
 }
 
 // wants reports whether the incident should have a notice of a severity firing. An outage has only a page.

@@ -88,6 +88,8 @@ type receiver struct {
 	config   string // as it last stated it
 	routes   *routes.Tree
 	migrated bool
+	// looked is the last bulletin whose pages have been sent, or are being.
+	looked *bulletin
 }
 
 const delivering = "delivering alerts"
@@ -141,6 +143,10 @@ func (r *receiver) publish(now *report) {
 // deliver sends a leader's bulletin, and returns how soon to do so again. It fails only if alerts were not taken.
 func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration, err error) {
 	live := r.firing(b.in(state.NoticeFiring))
+	if len(live) > batchSize {
+		r.putNewPagesFirst(live)
+	}
+	r.looked = b
 	if err = r.send(ctx, live); len(live) == 0 { // First, so that a page waits for nothing.
 		err = r.probe(ctx)
 	}
@@ -167,6 +173,11 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 			clear(r.ended)
 		}
 		r.migrated = failure == nil
+	}
+	if len(live) > batchSize { // So long a list is slow to come.
+		if err := r.letPagesOvertake(ctx); err != nil && !invalid(err) {
+			return 0, err
+		}
 	}
 	shown, listErr := r.shown(ctx)
 	r.note(ctx, "listing alerts", listErr)
@@ -319,19 +330,28 @@ func invalid(err error) bool {
 // send goes on after a batch that was invalid, so that one bad alert holds up no other.
 func (r *receiver) send(ctx context.Context, alerts []alert) (failure error) {
 	for batch := range slices.Chunk(alerts, batchSize) {
-		if r.confirm != nil {
-			if err := r.confirm(ctx); err != nil {
-				return err
-			}
+		err := r.sendBatch(ctx, batch)
+		if err == nil && len(alerts) > batchSize {
+			err = r.letPagesOvertake(ctx)
 		}
-		err := r.post(ctx, "alerts", batch)
-		if r.noteAttempt(batch, err); invalid(err) {
+		if invalid(err) {
 			failure = err
 		} else if err != nil {
 			return err
 		}
 	}
 	return failure
+}
+
+func (r *receiver) sendBatch(ctx context.Context, batch []alert) error {
+	if r.confirm != nil {
+		if err := r.confirm(ctx); err != nil {
+			return err
+		}
+	}
+	err := r.post(ctx, "alerts", batch)
+	r.noteAttempt(batch, err)
+	return err
 }
 
 // signal wakes whoever waits on a channel with room for one value. It never blocks.

@@ -32,10 +32,10 @@ func (d *dispatch) outageNumber(ctx context.Context, window, after int64) int64 
 	asking.Wait()
 	var raised []int64
 	for _, a := range slices.Concat(lists...) {
-		number, _ := strconv.ParseInt(cmp.Or(a.Labels.Page, "1"), 10, 64)
+		number, _ := strconv.ParseInt(cmp.Or(a.Labels.get().Page, "1"), 10, 64)
 		// An older alert is about something else, such as an aggregator that is cut off. It must not hide this page.
 		sinceThen := a.StartsAt.After(d.Schedule.End(window))
-		if a.Labels.Name == outageName && !a.fromLeader() && sinceThen && number > after {
+		if a.Labels.get().Name == outageName && !a.fromLeader() && sinceThen && number > after {
 			raised = append(raised, number)
 		}
 	}

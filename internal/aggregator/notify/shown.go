@@ -24,17 +24,17 @@ type shownAlert struct {
 
 // fromLeader is false for a watchdog's alert, which ends by itself, and for other programs' alerts.
 func (a shownAlert) fromLeader() bool {
-	if a.Labels.Name == outageName {
+	if a.Labels.get().Name == outageName {
 		return a.EndsAt.Sub(a.UpdatedAt) > 10*outageLifetime
 	}
-	name, _, _ := strings.Cut(a.Labels.Name, "_")
+	name, _, _ := strings.Cut(a.Labels.get().Name, "_")
 	return slices.Contains([]string{faultName, blindName, powerName, degradedName, outageName}, name)
 }
 
 // shown returns the cluster's alerts that fire.
 func (m *manager) shown(ctx context.Context) (alerts []shownAlert, err error) {
 	err = m.list(ctx, "alerts", &alerts)
-	return slices.DeleteFunc(alerts, func(a shownAlert) bool { return a.Labels.Cluster != m.cluster }), err
+	return slices.DeleteFunc(alerts, func(a shownAlert) bool { return a.Labels.get().Cluster != m.cluster }), err
 }
 
 // strays returns an end for each alert that should not be firing, such as one that a restore has lost, once that end would be passed on.
@@ -43,14 +43,14 @@ func (r *receiver) strays(shown []shownAlert) (ends []alert) {
 	states := r.latest.Load().states() // Another path may have delivered a newer bulletin than this one has.
 	unconfirmed := map[string]bool{}   // The fault of such an incident may last, so its pages from after the backup must not end yet.
 	for l, is := range states {
-		unconfirmed[l.Incident] = unconfirmed[l.Incident] || is == state.NoticeUnconfirmed && l.Incident != ""
+		unconfirmed[l.get().Incident] = unconfirmed[l.get().Incident] || is == state.NoticeUnconfirmed && l.get().Incident != ""
 	}
 	for _, a := range shown {
 		if !a.fromLeader() {
 			continue
 		}
 		delete(r.ended, a.Labels)
-		if states[a.Labels] == "" && !unconfirmed[a.Labels.Incident] && r.reachOf(a).ends {
+		if states[a.Labels] == "" && !unconfirmed[a.Labels.get().Incident] && r.reachOf(a).ends {
 			a.EndsAt = slices.MaxFunc([]time.Time{a.StartsAt, a.UpdatedAt}, time.Time.Compare)
 			ends = append(ends, a.alert)
 		}

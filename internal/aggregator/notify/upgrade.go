@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
 )
 
@@ -39,17 +38,20 @@ func formerNotices(i *standing, stopped time.Time) []state.Notice {
 
 // muteFormer mutes an incident that silences cover, unless it has been sent since the upgrade. Releases up to
 // 0.3.0 did not store that, and it would page if the notifier started before the tracker.
-func (n *Notifier) muteFormer(i *incident.Incident, outbox state.Outbox) error {
-	notices := outbox.Notices[i.ID]
+func (n *Notifier) muteFormer(s *standing, outbox state.Outbox) (*standing, error) {
+	notices := outbox.Notices[s.ID]
 	former := outbox.Revision == 0 || len(notices) == 1 && notices[0].State == state.NoticeEnded && !notices[0].Followed
-	if !former || !i.State.Live() || i.Muted.By != 0 {
-		return nil
+	if !former || !s.State.Live() || s.Muted.By != 0 {
+		return s, nil
 	}
-	latest, err := n.Store.Incident(i.ID, n.Now())
-	if err == nil {
-		i.Muted.By = latest.SilencedBy
+	latest, err := n.Store.Incident(s.ID, n.Now())
+	if err != nil || latest.SilencedBy == 0 {
+		return s, err
 	}
-	return err
+	latest.Muted.By = latest.SilencedBy
+	muted := *s
+	muted.Muted.By, muted.annotations = latest.SilencedBy, annotationsOf(latest)
+	return &muted, nil
 }
 
 // succeeded reports whether a run has taken the page that follows one of such a release. It will then pass the former's end on

@@ -72,13 +72,13 @@ func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64
 			a = n.untracked(stuck)
 		}
 		switch {
-		case a.Labels.Name == "" && raised != "":
+		case a.Labels.get().Name == "" && raised != "":
 			d.offer(&bulletin{})
-		case a.Labels.Name != "" && (a.Labels.Name != raised || time.Since(sent) >= resend):
+		case a.Labels.get().Name != "" && (a.Labels.get().Name != raised || time.Since(sent) >= resend):
 			sent = time.Now()
 			d.offer(&bulletin{raised: &a})
 		}
-		raised = a.Labels.Name
+		raised = a.Labels.get().Name
 	}
 }
 
@@ -100,12 +100,12 @@ func (s *stall) update(store *state.Store) {
 
 func (n *Notifier) untracked(s stall) alert {
 	return alert{
-		Labels:   labels{Name: stuckName, Cluster: n.Cluster, Severity: incident.Critical, Page: strconv.FormatInt(s.tracked+1, 10)},
+		Labels:   labelSet{Name: stuckName, Cluster: n.Cluster, Severity: incident.Critical, Page: strconv.FormatInt(s.tracked+1, 10)}.shared(),
 		StartsAt: n.Now().Add(-time.Since(s.since)), GeneratorURL: n.Console,
-		Annotations: map[string]string{
+		Annotations: annotate(map[string]string{
 			"summary":     "windows are decided, but new faults open no incident",
 			"description": fmt.Sprintf("Incidents have followed no window after %d. See the leader's log.", s.tracked),
-		},
+		}),
 	}
 }
 
@@ -113,9 +113,9 @@ func (n *Notifier) outage(number, last int64, age time.Duration) alert {
 	return alert{
 		Labels:   noticeLabels(n.Cluster, 0, state.Notice{Name: outageName, Severity: incident.Critical, Number: number}),
 		StartsAt: n.Now().Add(-age), GeneratorURL: n.Console,
-		Annotations: map[string]string{
+		Annotations: annotate(map[string]string{
 			"summary":     "the cluster is not publishing on time",
 			"description": fmt.Sprintf("The aggregator at %s can learn of no window after %d.", n.Console, last),
-		},
+		}),
 	}
 }

@@ -2,6 +2,7 @@ package incident
 
 import (
 	"encoding/base64"
+	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
@@ -84,7 +85,7 @@ func (s *Silence) HoldsAny(inventory *topology.Inventory, labels *facts.Table) b
 	}
 	candidates := s.Listed.All
 	if s.Listed.Len() == 0 {
-		candidates = s.linesOfPlace(inventory)
+		candidates = s.likelyLines(inventory, labels)
 	}
 	for line := range candidates {
 		if holds(line) {
@@ -94,17 +95,23 @@ func (s *Silence) HoldsAny(inventory *topology.Inventory, labels *facts.Table) b
 	return false
 }
 
-// linesOfPlace yields the lines of a silence's place. A place is judged once for all its lines that are neighbours.
-func (s *Silence) linesOfPlace(inventory *topology.Inventory) func(yield func(uint32) bool) {
+// likelyLines yields all the lines that a silence may hold by its place and its label. Neighbours are ruled out together.
+func (s *Silence) likelyLines(inventory *topology.Inventory, labels *facts.Table) func(yield func(uint32) bool) {
 	return func(yield func(uint32) bool) {
+		sieve, lines := facts.NewSieve(strings.ToLower(s.Label.Value)), uint32(inventory.Len())
 		last, within := ^uint32(0), false
-		for line, place := range inventory.PlaceIndexes {
-			if place != last {
-				at := inventory.PlaceAt(place)
-				last, within = place, s.Place.Holds(Place{Region: at.Region, Node: at.Node, Port: at.Port})
+		for first := uint32(0); first < lines; first += 64 {
+			if s.Label.Name != "" && !sieve.Passes(labels.LabelsAround(first)) {
+				continue
 			}
-			if within && !yield(line) {
-				return
+			for line := first; line < min(first+64, lines); line++ {
+				if place := inventory.PlaceIndex(line); place != last {
+					at := inventory.PlaceAt(place)
+					last, within = place, s.Place.Holds(Place{Region: at.Region, Node: at.Node, Port: at.Port})
+				}
+				if within && !yield(line) {
+					return
+				}
 			}
 		}
 	}

@@ -44,6 +44,7 @@ type change struct {
 	// owners is the index of head.Facts.
 	owners   *facts.Index
 	silences *silenceBook
+	journal  *incidentJournal
 	// guarded says that the command has passed the guard against late attempts.
 	guarded bool
 	newer   newerEdits

@@ -9,6 +9,8 @@ import (
 
 var incidentCommands = []func() Command{
 	func() Command { return new(Track) },
+	func() Command { return new(StorePart) },
+	func() Command { return new(ApplyPart) },
 	func() Command { return new(KeepEvidence) },
 	func() Command { return new(Explain) },
 	func() Command { return new(Mute) },
@@ -71,7 +73,7 @@ func (a *Acknowledge) apply(c *change) ([]byte, error) {
 }
 
 func (c *change) annotate(i *incident.Incident, what incident.EventType, stamp incident.Stamp, text string) error {
-	if err := c.save(tableIncidents.key(uint64(i.ID)), i); err != nil {
+	if err := c.saveIncident(i); err != nil {
 		return err
 	}
 	return c.appendEvent(incident.Event{

@@ -33,7 +33,7 @@ func (c *change) absorb(id incident.ID, window int64) error {
 	}); err != nil {
 		return err
 	}
-	return c.save(tableIncidents.key(uint64(survivor.ID)), survivor)
+	return c.saveIncident(survivor)
 }
 
 // survivor returns the incident that another has become part of.

@@ -37,7 +37,8 @@ func (m *Mute) apply(c *change) ([]byte, error) {
 			}
 		}
 		i.Muted = mark.Muted
-		if err := c.save(tableIncidents.key(uint64(i.ID)), i); err != nil {
+		c.journal.News++
+		if err := c.saveIncident(i); err != nil {
 			return nil, err
 		}
 	}

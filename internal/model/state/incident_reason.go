@@ -27,7 +27,7 @@ func (e *Explain) apply(c *change) ([]byte, error) {
 		return nil, err
 	}
 	i.Reason = e.Reason
-	return nil, c.save(tableIncidents.key(uint64(i.ID)), i)
+	return nil, c.saveIncident(i)
 }
 
 // forgetCause makes room for the reason and the evidence of a relapse. The evidence of an opening is still kept, by its window.

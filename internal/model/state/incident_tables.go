@@ -99,6 +99,7 @@ func (c *change) appendEvent(event incident.Event) (err error) {
 	value := append([]byte{valueVersion}, text...)
 	c.tx.Append(streamEvents, event.Seq, value)
 	if event.Incident != 0 {
+		c.journal.News++
 		c.tx.Set(tableHistory.key(uint64(event.Incident), event.Seq), value)
 	}
 	return nil

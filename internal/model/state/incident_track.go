@@ -1,7 +1,9 @@
 package state
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -70,21 +72,34 @@ func (*Track) Kind() Kind { return 2250 }
 
 func (t *Track) bulk() *[]byte { return &t.lines }
 
-func (t *Track) apply(c *change) ([]byte, error) {
+// follows refuses a Track unless it comes right after what is committed, which it returns.
+func (t *Track) follows(c *change) (Progress, error) {
 	progress, err := readProgress(c.tx)
 	if err != nil {
-		return nil, err
+		return progress, err
 	}
 	tracked, trackedLate := progress.Through, progress.LateSeq
 	if t.AfterMutes != progress.Mutes {
-		return refuse("incidents have been muted %d times, and not %d", progress.Mutes, t.AfterMutes)
+		return progress, Refusal(fmt.Sprintf("incidents have been muted %d times, and not %d", progress.Mutes, t.AfterMutes))
 	}
 	if t.AfterLate != trackedLate || t.Late < trackedLate || t.Late > c.head.LateSeq {
-		return refuse("late alerts are tracked through %d, so %d cannot follow %d", trackedLate, t.Late, t.AfterLate)
+		return progress, Refusal(fmt.Sprintf("late alerts are tracked through %d, so %d cannot follow %d", trackedLate, t.Late, t.AfterLate))
 	}
 	idle := t.Window == tracked && t.Late == trackedLate && t.Mute == nil
 	if t.After != tracked || t.Window < tracked || idle || t.Window > c.head.Last {
-		return refuse("incidents are tracked through window %d, so %d cannot follow %d", tracked, t.Window, t.After)
+		return progress, Refusal(fmt.Sprintf("incidents are tracked through window %d, so %d cannot follow %d", tracked, t.Window, t.After))
+	}
+	return progress, nil
+}
+
+func (t *Track) apply(c *change) ([]byte, error) {
+	var parts trackParts
+	progress, err := t.follows(c)
+	if err = cmp.Or(err, load(c.tx, keyTrackParts, &parts)); err != nil {
+		return nil, err
+	}
+	if parts.Whole {
+		return refuse("the changes of an earlier window are still being applied")
 	}
 	changes, sightings, measured, err := t.decode(c.head.Current.Inventory.Len())
 	moves, movesErr := t.movedRows()
@@ -121,7 +136,10 @@ func (t *Track) apply(c *change) ([]byte, error) {
 			return nil, err
 		}
 	}
-	if t.Late > trackedLate {
+	if parts.Stored > 0 { // Their leader fell before it had stored them all.
+		c.dropParts(parts)
+	}
+	if t.Late > progress.LateSeq {
 		err = c.save(keyTrackedLate, t.Late)
 	}
 	if t.Usual != nil {
@@ -191,7 +209,7 @@ func (t *Track) track(c *change, change incident.Change, stored *trackedChange) 
 			Type: what, At: i.Updated, Window: t.Window, Incident: id, Severity: i.Severity, Lines: i.Lines, Text: stored.Title,
 		}))
 	}
-	return errors.Join(err, c.save(tableIncidents.key(uint64(id)), i))
+	return errors.Join(err, c.saveIncident(&i))
 }
 
 // renew makes an incident page again if a change, which brings it so many new lines, calls for attention anew.
@@ -283,6 +301,3 @@ func readProgress(r raftlog.Reader) (p Progress, err error) {
 	err = errors.Join(load(r, keyTracked, &p.Through), load(r, keyTrackedLate, &p.LateSeq), load(r, keyTrackedMutes, &p.Mutes))
 	return p, err
 }
-
-// TrackingProgress returns the Progress of the incidents.
-func (s *Store) TrackingProgress() (Progress, error) { return view(s, readProgress) }

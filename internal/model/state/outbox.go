@@ -93,6 +93,14 @@ func (s *SetNotices) apply(c *change) ([]byte, error) {
 	return nil, c.save(keyOutboxRevision, revision+1)
 }
 
+// OutboxRevision returns the Revision of the Outbox.
+func (s *Store) OutboxRevision() (uint64, error) {
+	return view(s, func(r raftlog.Reader) (revision uint64, err error) {
+		err = load(r, keyOutboxRevision, &revision)
+		return revision, err
+	})
+}
+
 // Outbox returns all notices.
 func (s *Store) Outbox() (Outbox, error) {
 	return view(s, func(r raftlog.Reader) (Outbox, error) {

@@ -62,12 +62,14 @@ type Store struct {
 	missed   []MissedWindow // that have keys
 	owners   *facts.Index
 	silences silenceBook
+	journal  incidentJournal
 	position Position
 }
 
 type publication struct {
 	head     *Head
 	silences silenceBook
+	journal  incidentJournal
 	position Position
 	outdated chan struct{}
 }
@@ -93,6 +95,7 @@ func (s *Store) Load(r raftlog.Reader) error {
 		return err
 	}
 	s.lastRead.Store(nil)
+	s.journal.forget()
 	if head.advanceFinal(); head.Pending {
 		decided, served, err := head.pendingDecision(r)
 		if err != nil {
@@ -133,7 +136,7 @@ func (s *Store) Apply(tx raftlog.Tx, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &change{tx: tx, head: &s.head, bases: &s.bases, missed: &s.missed, owners: s.owners, silences: &s.silences}
+	c := &change{tx: tx, head: &s.head, bases: &s.bases, missed: &s.missed, owners: s.owners, silences: &s.silences, journal: &s.journal}
 	if s.head.factsUnstored {
 		if err := c.storeFacts(); err != nil {
 			return nil, err
@@ -151,7 +154,7 @@ func (s *Store) Publish() {
 	head := s.head
 	head.ranked = s.Head().ranked.forHead(&head)
 	s.silences.letGo(head.silenceHorizon())
-	close(s.published.Swap(&publication{head: &head, silences: s.silences, position: s.position, outdated: make(chan struct{})}).outdated)
+	close(s.published.Swap(&publication{head: &head, silences: s.silences, journal: s.journal, position: s.position, outdated: make(chan struct{})}).outdated)
 }
 
 // Head returns the state as last published.

@@ -1,0 +1,103 @@
+package notify
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+// A ledger is a leader's copy of the outbox, and of the incidents that are recent or have notices.
+// Only what has changed is read again: in a storm, reading them all takes seconds.
+type ledger struct {
+	*Notifier
+	outbox    state.Outbox
+	standings map[incident.ID]*standing // nil until they have been read
+	mark      state.IncidentMark
+}
+
+// read brings it up to date, and returns the standings by id.
+func (l *ledger) read() (standings []*standing, err error) {
+	now, head := l.Now(), l.Store.Head()
+	held := l.Holds.During(func() { err = l.catchUp() })
+	if err != nil {
+		l.standings = nil
+		return nil, err
+	}
+	maps.DeleteFunc(l.standings, func(id incident.ID, s *standing) bool {
+		return !s.State.Live() && now.Sub(s.ClosedAt()) > lifetime && len(l.outbox.Notices[id]) == 0
+	})
+	standings = slices.SortedFunc(maps.Values(l.standings), func(a, b *standing) int { return cmp.Compare(a.ID, b.ID) })
+	for n, s := range standings {
+		s.doubt, s.held = doubtOf(&s.Incident, head), held[s.ID]
+		if standings[n], err = l.muteFormer(s, l.outbox); err != nil {
+			return nil, err
+		}
+	}
+	return standings, nil
+}
+
+func (l *ledger) catchUp() error {
+	revision, err := l.Store.OutboxRevision()
+	if err != nil {
+		return err
+	}
+	ids, mark, known := l.Store.IncidentsSavedAfter(l.mark)
+	if !known || l.standings == nil || revision != l.outbox.Revision {
+		if ids, err = l.startAfresh(); err != nil {
+			return err
+		}
+	}
+	l.mark = mark
+	for some := range slices.Chunk(ids, state.ScanRows) {
+		found, err := l.Store.IncidentsByID(some)
+		if err != nil {
+			return err
+		}
+		for _, i := range found {
+			taken, err := l.taken(i)
+			if err != nil {
+				return err
+			}
+			l.standings[i.ID] = l.standingOf(i, taken)
+		}
+	}
+	return nil
+}
+
+// startAfresh reads the outbox, and returns the incidents to read.
+func (l *ledger) startAfresh() (ids []incident.ID, err error) {
+	l.standings = map[incident.ID]*standing{}
+	if l.outbox, err = l.Store.Outbox(); err != nil {
+		return nil, err
+	}
+	ids, err = l.Store.CurrentIDs(l.Now().Add(-lifetime))
+	for id := range l.outbox.Notices {
+		ids = append(ids, id)
+		l.standings[id] = l.standingOf(&incident.Incident{ID: id, State: incident.Resolved}, false) // It may have expired.
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), err
+}
+
+// standingOf words an incident's alerts, and then lets go of what only those needed.
+func (n *Notifier) standingOf(i *incident.Incident, taken bool) *standing {
+	s := &standing{Incident: *i, taken: taken, annotations: annotationsOf(i), link: fmt.Sprintf("%s/#/incident?id=%d", n.Link, i.ID)}
+	s.Sample, s.Worst, s.Notes = nil, nil, nil
+	return s
+}
+
+// note takes in a command that has been committed.
+func (l *ledger) note(changes *state.SetNotices) {
+	l.outbox.Revision++
+	for id, notices := range changes.Notices {
+		if len(notices) == 0 {
+			delete(l.outbox.Notices, id)
+		} else {
+			l.outbox.Notices[id] = notices
+		}
+	}
+}
