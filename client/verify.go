@@ -30,9 +30,14 @@ type Verification struct {
 	Windows    int64 `json:"windows"`
 	Recomputed int64 `json:"recomputed"`
 	// LateLists counts the final late lists compared. Only windows with undecided lines have one stored.
-	LateLists int64          `json:"late_lists"`
-	Replicas  []ReplicaCheck `json:"replicas"`
-	Problems  []ChainProblem `json:"problems"`
+	LateLists int64 `json:"late_lists"`
+	// LateThrough and AddendaThrough are the last windows whose late lists and addenda were compared on every replica.
+	// The next one's is still open, and nothing after it was checked.
+	LateThrough    int64 `json:"late_through"`
+	AddendaThrough int64 `json:"addenda_through"`
+
+	Replicas []ReplicaCheck `json:"replicas"`
+	Problems []ChainProblem `json:"problems"`
 	// NotMembers are addresses that were asked, where nothing serves and the cluster has no member.
 	NotMembers []string `json:"not_members,omitempty"`
 }
@@ -83,9 +88,9 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 		deepFrom = v.Through - options.Contents + 1
 	}
 	v.compare(ctx, deepFrom)
-	v.LateLists = v.compareLate(ctx, lateChain, deepFrom)
+	v.LateLists, v.LateThrough = v.compareLate(ctx, lateChain, deepFrom)
 	if len(v.Problems) == 0 { // A wrong list would be reported twice.
-		v.compareLate(ctx, addendumChain, math.MaxInt64)
+		_, v.AddendaThrough = v.compareLate(ctx, addendumChain, math.MaxInt64)
 	}
 	v.failUnchecked(ctx)
 	return &v.Verification, ctx.Err()
@@ -144,13 +149,18 @@ func (v *verifier) compare(ctx context.Context, deepFrom int64) {
 	}
 }
 
-// compareLate does the same for the late lists or their addenda, each replica's as far as they are final. It returns how many there were.
-func (v *verifier) compareLate(ctx context.Context, of chain, deepFrom int64) int64 {
+// compareLate does the same for the late lists or their addenda, each replica's as far as they are final. It returns how many there were,
+// and the last window that is final on all.
+func (v *verifier) compareLate(ctx context.Context, of chain, deepFrom int64) (lists, through int64) {
 	late := &verifier{client: v.client, chain: of, Verification: Verification{From: v.From, Through: v.Through, Problems: v.Problems}}
 	for _, r := range v.Replicas {
 		late.Replicas = append(late.Replicas, ReplicaCheck{Address: r.Address, Error: r.Error, last: r.last})
 	}
+	through = v.Through
 	for _, w := range late.walkAll(ctx, 0, 0, false) {
+		if w.Final < w.replica.last { // One that is only behind is compared as far as it goes, as for the records.
+			through = min(through, w.Final)
+		}
 		w.replica.last = w.Final
 	}
 	late.compare(ctx, deepFrom)
@@ -158,7 +168,7 @@ func (v *verifier) compareLate(ctx context.Context, of chain, deepFrom int64) in
 	for i, r := range late.Replicas {
 		v.Replicas[i].Error = r.Error
 	}
-	return late.Windows
+	return late.Windows, through
 }
 
 // survey learns which replicas there are, and which windows each holds.

@@ -116,6 +116,19 @@ func TestVerifyCoversUndecidedLinesAndLateLists(t *testing.T) {
 	}
 }
 
+func TestVerifySaysFromWhereAnOpenListKeptItFromChecking(t *testing.T) {
+	c := apitest.New(t, apitest.Options{})
+	c.Decide(nil, nil)
+	if found := verify(t, c, 0); found.LateThrough != found.Through || found.AddendaThrough != found.Through {
+		t.Errorf("with no open list, it got %+v", found)
+	}
+	c.Commit(state.NewDecide(apitest.First+1, 1, nil, nil, []uint32{5, 9}, 0), &state.AppendRecord{Window: apitest.First + 1})
+	c.Decide(nil, nil)
+	if found := verify(t, c, 0); found.Err() != nil || found.LateThrough != apitest.First || found.AddendaThrough != apitest.First {
+		t.Errorf("got %+v", found)
+	}
+}
+
 func TestVerifyTellsReplicasApartByAnAddendum(t *testing.T) {
 	c := apitest.New(t, apitest.Options{})
 	const amended, last = apitest.First + 2, apitest.First + 4

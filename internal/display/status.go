@@ -137,6 +137,12 @@ func Verification(w io.Writer, format Format, v *client.Verification) error {
 	if v.Err() == nil {
 		fmt.Fprintf(w, "No difference in %s. The digests of %d were recomputed from their contents.\n", Count(v.Windows, "window"), v.Recomputed)
 		fmt.Fprintf(w, "No difference in the undecided lines, or in %s.\n", Count(v.LateLists, "late list"))
+		if v.LateThrough < v.Through {
+			fmt.Fprintf(w, "Not checked: the undecided lines and late lists from window %d on, whose list is still open.\n", v.LateThrough+1)
+		}
+		if v.AddendaThrough < v.LateThrough {
+			fmt.Fprintf(w, "Not checked: the addenda from window %d on, whose addendum is still open.\n", v.AddendaThrough+1)
+		}
 	}
 	return nil
 }

@@ -15,7 +15,9 @@ import (
 const (
 	defaultPage = 100
 	maxPage     = 10_000
-	maxWait     = time.Minute
+	// pageText ends a page early, once the labels or reasons of its items have so many bytes.
+	pageText = 1 << 20
+	maxWait  = time.Minute
 )
 
 // call is a request, and who sent it. The methods that read a parameter return

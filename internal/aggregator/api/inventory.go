@@ -44,10 +44,11 @@ func (s *server) inventory(c *call) (any, error) {
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
-	if found.to-found.from <= maxPage {
+	if found.to-found.from <= 1 {
 		return found.page(limit), nil
 	}
-	return readingHistory(c.Context(), s, func() (any, error) { return found.page(limit), nil })
+	// It is encoded in its turn too, since a page takes memory before it can ask for room.
+	return readingHistory(c.Context(), s, func() (any, error) { return encodeAnswer(found.page(limit)), nil })
 }
 
 // A selection is the active lines with ids in [from, to) that pass some tests.
@@ -130,18 +131,23 @@ func (s *selection) has(line uint32) bool {
 	return s.search == nil || s.search.matches(line)
 }
 
-// page may be short, or even empty, before the last: it searches only for so long.
+// page may be short, or even empty, before the last: it searches only for so long, and holds only so much text.
 func (s *selection) page(limit int) client.Page[client.Line] {
 	page, deadline := client.Page[client.Line]{Items: []client.Line{}}, time.Now().Add(historyBudget)
+	text := 0
 	for {
 		for line := s.next; line < s.to; line++ {
-			has := s.has(line)
-			if has && len(page.Items) == limit || (line-s.next+1)%(2*maxPage) == 0 && time.Now().After(deadline) {
+			has, full := s.has(line), len(page.Items) == limit || text >= pageText
+			if has && full || (line-s.next+1)%(2*maxPage) == 0 && time.Now().After(deadline) {
 				page.Next = s.cursor(line)
 				return page
 			}
 			if has {
-				page.Items = append(page.Items, s.public(line))
+				public := s.public(line)
+				page.Items = append(page.Items, public)
+				for name, value := range public.Labels {
+					text += len(name) + len(value)
+				}
 			}
 		}
 		if s.pass != exactMatches {

@@ -9,9 +9,11 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -50,4 +52,22 @@ func TestThousandsOfIncidentsAreListedInOrder(t *testing.T) {
 		same(t, order, paged(t, c, "/v1/incidents?limit=900&order="+order, id, func(int) {}), want)
 	}
 	same(t, "one node's", paged(t, c, "/v1/incidents?node=n1", id, func(int) {}), want[len(want)-1:])
+}
+
+func TestAPageOfLinesWithLongLabelsIsShort(t *testing.T) {
+	t.Parallel()
+	c := start(t, apitest.Options{Replicas: 1})
+	var patch facts.Patch
+	for n := range 8 {
+		patch.Labels = append(patch.Labels, facts.Label{Name: fmt.Sprint("note", n), Value: strings.Repeat("x", 1000)})
+	}
+	for line := range uint32(400) {
+		c.Commit(statetest.Amend(line, patch))
+	}
+	const path = "/v1/inventory?limit=10000"
+	if size := len(newCaller(t, c, 0, principal.Reader).get(200, path)); size > 1200<<10 {
+		t.Errorf("the first page has %d bytes", size)
+	}
+	names := paged(t, c, path, func(l client.Line) string { return l.Line }, func(int) {})
+	same(t, "the lines", len(slices.Compact(names)), 960)
 }

@@ -21,8 +21,13 @@ func (s *server) silences(c *call) (any, error) {
 	}
 	wanted := func(over bool) bool { return over == past || all && !past }
 	var items []client.Silence
+	text := 0
 	err := s.Store.ListSilences(uint64(before), now, wanted, func(silence incident.Silence) bool {
 		items = append(items, s.publicSilence(silence))
+		text += len(silence.Reason)
+		if text >= pageText {
+			limit = min(limit, len(items))
+		}
 		return len(items) <= limit && c.Context().Err() == nil
 	})
 	return page(items, limit, func(last client.Silence) int64 { return int64(last.ID) }), cmp.Or(err, c.Context().Err())
