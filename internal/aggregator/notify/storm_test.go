@@ -12,7 +12,7 @@ import (
 )
 
 func TestAPageDoesNotWaitBehindTheTicketsOfAStorm(t *testing.T) {
-	const cabinets = 1300
+	const cabinets = 2000
 	lines, storm := incidentstest.Cabinets(cabinets)
 	synctest.Test(t, func(t *testing.T) {
 		c := incidentstest.NewOf(t, lines)
@@ -27,8 +27,8 @@ func TestAPageDoesNotWaitBehindTheTicketsOfAStorm(t *testing.T) {
 		c.Lead()
 		c.Go(n.Lead)
 		c.Play(2)
-		m.with(func() { m.delay = 4 * time.Second }) // The tickets take six posts.
-		c.Play(1, storm...)
+		m.with(func() { m.delay = 4 * time.Second }) // The tickets take eight posts.
+		c.Play(2, storm...)
 		c.Play(1, append(incidentstest.Lines(0, incidentstest.CabinetLines, 1), storm...)...)
 		time.Sleep(9 * time.Second)
 		if page := fmt.Sprint("QuorvetFault critical ", cabinets); !m.find(page).firing(time.Now()) {

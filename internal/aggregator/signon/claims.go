@@ -76,18 +76,27 @@ func (p *Provider) gatherClaims(ctx context.Context, d *discovery, id *oidc.IDTo
 	return all, nil
 }
 
-// person gives somebody the highest role that any of their groups has.
+// roleIn returns the highest role that any of somebody's groups has.
+func (c config) roleIn(said claims) (_ principal.Role, has bool) {
+	groups := groupsIn(said.find(c.GroupsClaim))
+	for _, role := range slices.Backward(principal.TokenRoles) {
+		if slices.ContainsFunc(groups, func(group string) bool { return slices.Contains(c.Roles[role], group) }) {
+			return role, true
+		}
+	}
+	return "", false
+}
+
+// person says who somebody is here, or why they are nobody.
 func (c config) person(subject string, said claims) (Person, error) {
 	name, err := c.nameIn(said)
 	if err != nil {
 		return Person{}, err
 	}
-	groups := groupsIn(said.find(c.GroupsClaim))
-	for _, role := range slices.Backward(principal.TokenRoles) {
-		if slices.ContainsFunc(groups, func(group string) bool { return slices.Contains(c.Roles[role], group) }) {
-			return Person{Identity: principal.Identity{Role: role, Name: name}, Subject: subject}, nil
-		}
+	if role, has := c.roleIn(said); has {
+		return Person{Identity: principal.Identity{Role: role, Name: name}, Subject: subject}, nil
 	}
+	groups := groupsIn(said.find(c.GroupsClaim))
 	switch {
 	case len(groups) > mostGroupsShown:
 		groups = append(groups[:mostGroupsShown], "...")

@@ -1,6 +1,7 @@
 package signon
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,6 +32,38 @@ type grant struct {
 	RefreshToken string `json:"refresh_token"`
 	// FailedAt is when the provider last gave a server's error for it, if that was its last answer.
 	FailedAt time.Time `json:"failed_at,omitzero"`
+	UserInfo userInfo  `json:"userinfo,omitempty"`
+}
+
+// userInfo is what the provider's userinfo did at the sign-in. Many providers leave an empty claim out. So groups
+// that are absent later mean none, if they are absent where they used to be, and otherwise mean nothing.
+type userInfo string
+
+const (
+	infoUnknown   userInfo = ""
+	infoHasGroups userInfo = "groups"
+	// infoUseless refused the aggregator or gave no groups, so only ID tokens have them.
+	infoUseless userInfo = "useless"
+)
+
+// tryUserInfo is for a person who has just signed in, and so has groups. No sign-in may fail for it, or wait long.
+func (p *Provider) tryUserInfo(ctx context.Context, d *discovery, tokens *oauth2.Token) userInfo {
+	if d.UserInfoEndpoint() == "" {
+		return infoUseless
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience/5)
+	defer cancel()
+	var said claims
+	info, err := d.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
+	switch {
+	case err != nil && (strings.HasPrefix(err.Error(), "401") || strings.HasPrefix(err.Error(), "403")): // go-oidc keeps only the status's text.
+		return infoUseless
+	case err != nil || info.Claims(&said) != nil:
+		return infoUnknown
+	case said.find(p.config.GroupsClaim) == nil:
+		return infoUseless
+	}
+	return infoHasGroups
 }
 
 func (g grant) encode() []byte {
@@ -44,12 +77,12 @@ func SameHolder(one, other []byte) bool {
 	return json.Unmarshal(one, &a) == nil && json.Unmarshal(other, &b) == nil && a.Subject == b.Subject
 }
 
-// encodeGrant returns nil if the provider gave no refresh token.
-func encodeGrant(subject string, tokens *oauth2.Token) []byte {
+// firstGrant returns nil if the provider gave no refresh token.
+func (p *Provider) firstGrant(ctx context.Context, d *discovery, subject string, tokens *oauth2.Token) []byte {
 	if tokens.RefreshToken == "" {
 		return nil
 	}
-	return grant{Subject: subject, RefreshToken: tokens.RefreshToken}.encode()
+	return grant{Subject: subject, RefreshToken: tokens.RefreshToken, UserInfo: p.tryUserInfo(ctx, d, tokens)}.encode()
 }
 
 // Recheck asks whether the person with a Person.Grant still has a name and a role.
@@ -64,28 +97,40 @@ func (p *Provider) Recheck(ctx context.Context, who principal.Identity, granted 
 		defer cancel()
 		tokens, err := d.refresh(oidc.ClientContext(ctx, p.refreshes), g.RefreshToken)
 		if errors.Is(err, errServer) {
-			granted = grant{g.Subject, g.RefreshToken, time.Now()}.encode()
+			granted = grant{g.Subject, g.RefreshToken, time.Now(), g.UserInfo}.encode()
 			return p.judgeFailure(g.FailedAt, err)
 		} else if err != nil {
 			return err
 		}
 		p.servedAt.Store(new(time.Now()))
-		granted = encodeGrant(g.Subject, tokens)
-		said, err := p.refreshedClaims(ctx, d, tokens)
+		granted = grant{Subject: g.Subject, RefreshToken: cmp.Or(tokens.RefreshToken, g.RefreshToken), UserInfo: g.UserInfo}.encode()
+		said, err := p.refreshedClaims(ctx, d, tokens, g.UserInfo)
 		if err != nil {
 			return err
 		}
-		switch now, err := p.config.person(g.Subject, said); {
-		case said.find(p.config.NameClaim) == nil: // A refreshed ID token need not repeat it.
-			return fmt.Errorf("the provider's answer lacks %q", p.config.NameClaim)
-		case err != nil:
-			return fmt.Errorf("%w: %w", ErrWithdrawn, err)
-		case said["sub"] != g.Subject || !strings.EqualFold(now.Name, who.Name) || !now.Role.Includes(who.Role):
-			return fmt.Errorf("%w: its holder is now %v", ErrWithdrawn, now.Identity)
-		}
-		return nil
+		return p.judgeClaims(who, g.Subject, said)
 	})
 	return granted, err
+}
+
+// judgeClaims takes what the provider says of a session's holder now. It need not repeat the name.
+func (p *Provider) judgeClaims(who principal.Identity, subject string, said claims) error {
+	if said.find(p.config.NameClaim) == nil {
+		if said.find(p.config.GroupsClaim) == nil {
+			return fmt.Errorf("the provider's answer lacks %q and %q", p.config.NameClaim, p.config.GroupsClaim)
+		}
+		if role, has := p.config.roleIn(said); said["sub"] != subject || !has || !role.Includes(who.Role) {
+			return fmt.Errorf("%w: its holder is no longer in a group of its role", ErrWithdrawn)
+		}
+		return nil
+	}
+	switch now, err := p.config.person(subject, said); {
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrWithdrawn, err)
+	case said["sub"] != subject || !strings.EqualFold(now.Name, who.Name) || !now.Role.Includes(who.Role):
+		return fmt.Errorf("%w: its holder is now %v", ErrWithdrawn, now.Identity)
+	}
+	return nil
 }
 
 // judgeFailure takes a server's error for a grant. Dex gives the same one for a person who has been removed as when its directory is down.
@@ -130,21 +175,26 @@ func (d *discovery) refresh(ctx context.Context, refreshToken string) (*oauth2.T
 	return nil, fmt.Errorf("the provider refused the aggregator (%.40q): check client_id and client_secret", codes)
 }
 
-// refreshedClaims fails if the provider does not repeat the name and the groups. It need not send a new ID token.
-func (p *Provider) refreshedClaims(ctx context.Context, d *discovery, tokens *oauth2.Token) (said claims, _ error) {
+// refreshedClaims fails if the groups are absent for a reason that may be the provider's. It need not send a new ID token.
+func (p *Provider) refreshedClaims(ctx context.Context, d *discovery, tokens *oauth2.Token, did userInfo) (said claims, _ error) {
 	if text, _ := tokens.Extra("id_token").(string); text != "" {
 		id, err := d.verify(ctx, tokens)
 		if err != nil {
 			return nil, fmt.Errorf("the provider's ID token is refused: %w", err)
 		}
-		return p.gatherClaims(ctx, d, id, tokens)
+		if all, err := p.gatherClaims(ctx, d, id, tokens); err == nil {
+			return all, nil
+		} else if id.Claims(&said) != nil || did != infoUseless && said.find(p.config.GroupsClaim) == nil {
+			return nil, err
+		}
+		return said, nil // The userinfo could have added no groups.
 	}
 	info, err := d.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
 	if err != nil {
 		return nil, fmt.Errorf("the provider sent no ID token, and its userinfo failed: %.400s", err.Error())
 	}
-	if info.Claims(&said) != nil || said.find(p.config.NameClaim) == nil || said.find(p.config.GroupsClaim) == nil {
-		return nil, fmt.Errorf("the provider sent no ID token, and its userinfo lacks %q or %q", p.config.NameClaim, p.config.GroupsClaim)
+	if info.Claims(&said) != nil || did != infoHasGroups && said.find(p.config.GroupsClaim) == nil {
+		return nil, fmt.Errorf("the provider sent no ID token, and its userinfo lacks %q", p.config.GroupsClaim)
 	}
 	return said, nil
 }

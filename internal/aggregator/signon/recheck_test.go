@@ -71,17 +71,31 @@ func TestASessionEndsWithItsHoldersRole(t *testing.T) {
 	for name, test := range map[string]struct {
 		groups           any
 		onlyInfo, goesOn bool
+		// infoHasNone says that the userinfo has never had groups, and infoRefuses that it has never answered.
+		infoHasNone, infoRefuses, noName bool
 	}{
 		"unchanged": {groups: "noc", goesOn: true}, "promoted": {groups: "admins", goesOn: true},
 		"demoted": {groups: "staff"}, "in no group": {},
-		"demoted, by userinfo": {groups: "staff", onlyInfo: true}, "the provider does not say": {onlyInfo: true, goesOn: true},
+		"demoted, by userinfo": {groups: "staff", onlyInfo: true}, "the provider does not say": {onlyInfo: true, infoHasNone: true, goesOn: true},
+		"in no group, by userinfo": {onlyInfo: true}, "in no group, by the ID token alone": {infoRefuses: true},
+		"unchanged, by the ID token alone": {groups: "noc", infoRefuses: true, goesOn: true},
+		"in no group, and not named":       {groups: []string{}, noName: true}, "unchanged, and not named": {groups: "noc", noName: true, goesOn: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, holder := newRig(t, ownCA), bo(nil)
 			holder.info = holder.signed
+			if test.infoHasNone {
+				holder.info = claims{"email": holder.signed["email"]}
+			}
+			if test.infoRefuses {
+				r.standIn(mockoidc.UserinfoEndpoint, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { say(w, http.StatusUnauthorized, nil) })
+			}
 			token := must.Get(r.signIn(holder)).Token
 			r.standIn(mockoidc.TokenEndpoint, func(w http.ResponseWriter, request *http.Request, next http.Handler) {
 				holder.signed["groups"] = test.groups
+				if test.noName {
+					holder.signed["email"] = nil
+				}
 				relay(w, request, next, func(answer claims) {
 					if test.onlyInfo {
 						delete(answer, "id_token")

@@ -147,7 +147,9 @@ func (p *Provider) Finish(ctx context.Context, proof client.SignIn) (person Pers
 		said, err := p.gatherClaims(ctx, d, id, tokens)
 		if err == nil {
 			person, err = p.config.person(id.Subject, said)
-			person.Grant = encodeGrant(id.Subject, tokens)
+		}
+		if err == nil {
+			person.Grant = p.firstGrant(ctx, d, id.Subject, tokens)
 		}
 		return err
 	})

@@ -83,6 +83,14 @@ func (s *Silence) HoldsAny(inventory *topology.Inventory, labels *facts.Table) b
 		line, known := inventory.Lookup(s.Place.Line)
 		return known && holds(line)
 	}
+	if !s.PicksLines() {
+		for at, lines := range inventory.Places() {
+			if lines > 0 && s.Place.Holds(Place{Region: at.Region, Node: at.Node, Port: at.Port}) {
+				return true
+			}
+		}
+		return false
+	}
 	candidates := s.Listed.All
 	if s.Listed.Len() == 0 {
 		candidates = s.likelyLines(inventory, labels)
