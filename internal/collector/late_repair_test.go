@@ -97,3 +97,32 @@ func TestAnAlertDoesNotOutlastItsFaultBehindAPollerThatFallsAWindowBehind(t *tes
 		wantLetters(t, b.storyOfAPollerThatFallsBehind(c.onTimeFor, c.faultyFor), c.want)
 	})
 }
+
+// The poller is cut off just before the repair, and then delivers all that it has.
+func TestABacklogAlertsOnlyForAFaultThatHasNotAlerted(t *testing.T) {
+	lengthy.Test(t)
+	eachCase(t, map[string]func(b *bench, faulty bool) string{
+		"a level": func(b *bench, faulty bool) string {
+			return fmt.Sprintf("snr_db=%.1f", pick(faulty, 8.0, 30)+0.3*b.random.NormFloat64())
+		},
+		"a link": func(_ *bench, faulty bool) string { return fmt.Sprint("link_up=", pick(faulty, 0, 1)) },
+	}, func(t *testing.T, _ string, read func(*bench, bool) string) {
+		for again, want := range map[bool]string{false: `\.*A+\?+\.+`, true: `\.*A+\?+A[.?]+`} {
+			b := newBench(t, "", assignment(0, names(0, 1)))
+			time.Sleep(time.Until(time.Now().Truncate(window).Add(window + time.Second/2)))
+			var waiting []string
+			for second := -600; second < 150; second++ {
+				faulty := 0 <= second && second < 55 || again && 60 <= second && second < 90
+				waiting = append(waiting, fmt.Sprintf("dsl,line=L0 %s %d", read(b, faulty), time.Now().UnixMilli()))
+				if second < 40 || second >= 95 {
+					b.write("%s", strings.Join(waiting, "\n"))
+					waiting = nil
+				}
+				time.Sleep(time.Second)
+			}
+			got := story(b.sent(), 0)
+			wantLetters(t, got[len(got)-16:], want)
+			b.stop()
+		}
+	})
+}

@@ -50,13 +50,13 @@ func (c *Collector) send(report wire.Report) {
 
 // test closes a window and returns its report, unless the collector had no lines in it.
 func (c *Collector) test(window int64) (_ wire.Report, due bool) {
-	behind, sought := c.lateness().all(), c.soughtAtClose()
+	behind, sought, returning := c.lateness().all(), c.soughtAtClose(), c.relays.Returning()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	began := time.Now()
 	values, news := c.detector.Seal(window), c.newsFor(window)
 	values = c.memory.Withhold(window, values, c.lineTable.index, c.lineTable.cut(), news)
-	values = c.withholdBehind(values, behind)
+	values = c.repeatBacklogsLocked(window, c.withholdBehind(values, behind), returning, news)
 	if len(sought) > 0 {
 		values = c.withholdHealthLocked(values, maps.Keys(sought))
 	}

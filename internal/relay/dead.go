@@ -17,8 +17,7 @@ import (
 // Any series may be a state that is sent on change, so its age and its silence show nothing. It is dead only by a collector's own rules:
 //
 //   - It was polled, and has stopped. It goes once another has taken its place, or else after a day.
-//   - It has been replaced: a newer series of its metric has had the same change of labels as one of its line's polled series.
-//     A member's config may tell the two apart, so it is only marked. It goes when that one is replaced in turn.
+//   - It has been replaced, along with its line's polled series: see replaced.go.
 //
 // Labels such as a session's number make series of which neither is known. Where room is short, those are evicted that no collector would test.
 
@@ -34,7 +33,7 @@ const (
 	// evictedAtOnce spares a full line a search for each new series.
 	evictedAtOnce = 32
 	// Each line is looked at about once in tidyRounds seconds, tidiedAtOnce at a time.
-	tidyRounds, tidiedAtOnce = 60, 128
+	tidyRounds, tidiedAtOnce = 60, 32
 	// mostIdentities bounds the labels whose meaning is remembered.
 	mostIdentities = 1 << 16
 )
@@ -89,7 +88,7 @@ func (r *Relay) tidySome(now second) {
 	if len(r.untidied) == 0 {
 		r.untidied = slices.AppendSeq(make([]string, 0, len(r.lines)), maps.Keys(r.lines))
 	}
-	share := min(len(r.untidied), max(len(r.lines)/tidyRounds, 8*tidiedAtOnce))
+	share := min(len(r.untidied), max(len(r.lines)/tidyRounds, 32*tidiedAtOnce))
 	for names := range slices.Chunk(r.untidied[:share], tidiedAtOnce) {
 		for _, name := range names {
 			r.tidyLocked(name, now)
@@ -145,37 +144,22 @@ func (h *shelf) tidy(l *line, now second) {
 	if slices.ContainsFunc(l.series, func(s *series) bool { return s.stopped(now) }) {
 		h.dropStopped(l, now, keptFor)
 	}
+	h.reviewReplaced(l, now)
 	if crowded {
 		h.thinRuns(l, now)
 	}
 }
 
-// A relabelling has the labels that differ between a polled series that has stopped, and its heir.
-type relabelling struct{ from, to identities.Labels }
-
 func (h *shelf) dropStopped(l *line, now second, keptFor time.Duration) {
-	dead, witnesses := map[*series]bool{}, map[relabelling]*series{}
 	for _, alike := range h.alike(l.series) {
+		var dead []*series
 		for _, s := range alike {
-			if !s.stopped(now) || h.takesTurns(s, alike) {
-				continue
-			}
-			change, hasHeir := h.nearestHeir(s, alike)
-			dead[s] = hasHeir || now.since(s.heard) > keptFor
-			if hasHeir {
-				witnesses[change] = cmp.Or(witnesses[change], s)
+			isHeir := func(other *series) bool { return other.heard > s.heard && h.succeeds(other, s) }
+			if s.stopped(now) && !h.takesTurns(s, alike) && (now.since(s.heard) > keptFor || slices.ContainsFunc(alike, isHeir)) {
+				dead = append(dead, s)
 			}
 		}
-	}
-	for change := range witnesses {
-		h.markReplaced(l, change)
-	}
-	for change, witness := range witnesses { // A state may take its new labels only with its next change.
-		awaited := func(s *series) bool { return !s.polled() && !s.replaced && s.Labels.Predate(change.from, change.to) }
-		dead[witness] = !slices.ContainsFunc(l.series, awaited)
-	}
-	for _, s := range slices.Clone(l.series) {
-		if dead[s] {
+		for _, s := range dead {
 			h.drop(s)
 		}
 	}
@@ -191,20 +175,6 @@ func (h *shelf) alike(all []*series) map[[2]string][]*series {
 	return groups
 }
 
-// nearestHeir returns the change of labels to that series, of those that go on from one which has stopped, whose labels differ least.
-func (h *shelf) nearestHeir(s *series, alike []*series) (nearest relabelling, found bool) {
-	for _, heir := range alike {
-		if heir.heard <= s.heard || !h.succeeds(heir, s) {
-			continue
-		}
-		from, to := identities.Difference(s.Labels, heir.Labels)
-		if !found || len(from)+len(to) < len(nearest.from)+len(nearest.to) {
-			nearest, found = relabelling{from, to}, true
-		}
-	}
-	return nearest, found
-}
-
 // takesTurns reports whether a series may be one word of a state that is given in a label. A link that flaps on a beat makes each word seem polled.
 func (h *shelf) takesTurns(s *series, siblings []*series) bool {
 	return !s.measured() && slices.ContainsFunc(siblings, func(other *series) bool {
@@ -215,37 +185,6 @@ func (h *shelf) takesTurns(s *series, siblings []*series) bool {
 		own, its := h.identity(s), h.identity(other)
 		return own.Part == its.Part && own.Poller == its.Poller && own.Rest != its.Rest
 	})
-}
-
-// markReplaced marks the series that have had a change of labels, and drops those that they had replaced.
-func (h *shelf) markReplaced(l *line, change relabelling) {
-	earlier := map[[2]string][]*series{} // by all that has not changed
-	for _, next := range slices.Clone(l.series) {
-		rest := next.Labels
-		for name := range (change.from + "," + change.to).All() {
-			rest = rest.Without(name)
-		}
-		key := [2]string{next.Metric, string(rest)}
-		for _, old := range earlier[key] {
-			if old.line == nil || !h.replaces(next, old, change) {
-				continue
-			}
-			old.replaced = true
-			for _, oldest := range earlier[key] {
-				if oldest.line != nil && oldest.replaced && oldest.number < old.number && h.succeeds(old, oldest) {
-					h.drop(oldest)
-				}
-			}
-		}
-		if !next.polled() && len(earlier[key]) < mostTested {
-			earlier[key] = append(earlier[key], next)
-		}
-	}
-}
-
-func (h *shelf) replaces(next, old *series, change relabelling) bool {
-	isNewer := next.values[next.newest()].at >= old.values[old.newest()].at
-	return !old.replaced && isNewer && identities.SameChange(change.from, change.to, old.Labels, next.Labels) && h.succeeds(next, old)
 }
 
 // thinRuns evicts the middle of each long run of series that came one after another.

@@ -25,12 +25,12 @@ func (r *Relay) Handler(feeds collector.Feeds) http.Handler {
 		}
 		collector.ServeNodes(w, r.duty.Load().Nodes)
 	}))
-	return feeds.Guard(guarded, r.metricsHandler(), r.withDuty(r.serveHealth))
+	return feeds.Guard(guarded, r.metricsHandler(), r.withDuty(r.serveReadiness))
 }
 
 const notListed = "this relay is not in the cluster's table, so it feeds nobody: list it with `quorvet relays set`, or stop it"
 
-func (r *Relay) serveHealth(w http.ResponseWriter, _ *http.Request) {
+func (r *Relay) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 	if len(r.duty.Load().Nodes) == 0 {
 		http.Error(w, notListed, http.StatusServiceUnavailable)
 		return

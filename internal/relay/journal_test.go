@@ -118,3 +118,21 @@ func TestOldFilesGoAndTheirStatesStay(t *testing.T) {
 	}
 	must.Do(files.open.Close())
 }
+
+// The second round stands for a return to that release, and another upgrade.
+func TestTheJournalOfTheFirstReleaseOpensWhole(t *testing.T) {
+	data := t.TempDir()
+	for range 2 {
+		must.Do(os.CopyFS(data, os.DirFS("testdata/0.7.0")))
+		b := newBench(t, data)
+		if held := heldBy(b.Relay); !maps.Equal(held, map[string]float64{"a link": 2, "b link": 1, "a light": -20, "b light": -20}) {
+			t.Errorf("it holds %v", held)
+		}
+		b.start()
+		b.write(samples("link", 3, "a", "b"))
+		b.stop()
+		if held := heldBy(newBench(t, data).Relay); held["a link"] != 3 || held["a light"] != -20 {
+			t.Errorf("after a restart it holds %v", held)
+		}
+	}
+}

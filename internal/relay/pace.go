@@ -33,7 +33,7 @@ type pace struct {
 	born, heard second
 	// beats counts the samples that came on its beat, and that a state which is sent on change would not have had.
 	beats uint8
-	// replaced says that it goes on under other labels: see dead.go.
+	// replaced says that it goes on under other labels: see replaced.go.
 	replaced bool
 	// heardInRun says that it has had a sample since the relay started.
 	heardInRun bool
@@ -42,7 +42,10 @@ type pace struct {
 // take gives the series a sample that arrived at some Unix time.
 func (s *series) take(e *relayed.Entry, arrived time.Duration) {
 	before := s.step
-	s.heard, s.replaced = secondOf(arrived), false
+	s.heard = secondOf(arrived)
+	if s.replaced && e.At > s.values[s.newest()].at {
+		s.revive(s.heard)
+	}
 	if !s.note(e, arrived) {
 		return
 	}
@@ -57,6 +60,9 @@ func (s *series) take(e *relayed.Entry, arrived time.Duration) {
 	}
 }
 
+// revive is for a replaced series whose labels are back in use. It may now replace its successor.
+func (s *series) revive(now second) { s.replaced, s.born = false, now }
+
 // measured reports whether its last value is one that no state has.
 func (s *series) measured() bool {
 	const largestCode = 1 << 16
@@ -66,10 +72,12 @@ func (s *series) measured() bool {
 
 func (s *series) polled() bool { return s.beats == pollBeats }
 
-// stopped reports whether it is polled, and has missed its last polls.
-func (s *series) stopped(now second) bool {
+func (s *series) stopped(now second) bool { return s.polled() && s.overdue(now) }
+
+// overdue reports whether it has missed its last polls, if it is polled.
+func (s *series) overdue(now second) bool {
 	silence := now.since(s.heard)
-	return s.polled() && silence > shortestStop && silence/stoppedPolls > time.Duration(s.step)
+	return silence > shortestStop && silence/stoppedPolls > time.Duration(s.step)
 }
 
 // appendPace adds a series to a recordPaces. All but the last byte are varints, most of which count from those of the series before.

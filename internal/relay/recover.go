@@ -16,8 +16,7 @@ import (
 func (r *Relay) openJournal() (*journal, error) {
 	dir := filepath.Join(r.config.Data, journalFolder)
 	j := &journal{due: make(chan struct{}, 1), ended: make(chan struct{}), era: 1, files: files{dir: dir, sync: (*os.File).Sync}}
-	// The first format lacks only some kinds of records.
-	if err := os.Rename(filepath.Join(r.config.Data, "journal-1"), dir); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
+	if err := migrateJournal(r.config.Data); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(os.MkdirAll(dir, 0o700), durable.SyncDir(r.config.Data)); err != nil {
@@ -40,6 +39,21 @@ func (r *Relay) openJournal() (*journal, error) {
 	}
 	j.synced = r.place
 	return j, err
+}
+
+// migrateJournal takes over a journal of 0.7.0, which lacks only some kinds of records.
+// If there is one of each format, the operator has gone back to that release for a while, so ours is out of date.
+func migrateJournal(data string) error {
+	first, present := filepath.Join(data, "journal-1"), filepath.Join(data, journalFolder)
+	if _, err := os.Stat(first); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := os.RemoveAll(present); err != nil {
+		return err
+	}
+	return os.Rename(first, present)
 }
 
 type replay struct {

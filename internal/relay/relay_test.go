@@ -258,3 +258,14 @@ func TestStatusAndEvidenceCountIndependentSources(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatLeavesTheTableHasNoTargets(t *testing.T) {
+	s := newSite(t, 3, 3)
+	s.list("north east west")
+	s.list("south east west")
+	s.eventually("it has dropped its nodes", func() bool {
+		_, targets := s.request("north", http.MethodGet, "/targets", "")
+		health, _ := s.request("north", http.MethodGet, "/readyz", "")
+		return !strings.Contains(targets, "east") && health == http.StatusServiceUnavailable
+	})
+}

@@ -12,8 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 const plantConfig = "version: 1\nmetrics:\n  link_up: {on_change: true}\n  session_seconds: {ignore: true}\n"
@@ -172,8 +172,48 @@ func TestARelayChangesNoVerdict(t *testing.T) {
 	for seed := range cmp.Or(seeds, 4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { playBothWays(newPlant(t, seed)) })
+			synctest.Test(t, func(t *testing.T) {
+				p := newPlant(t, seed)
+				playBothWays(p)
+				returnFromAbsence(p)
+			})
 		})
+	}
+}
+
+// returnFromAbsence has the member miss some changes, which the queue then loses. It may lose its disk too. Its links must soon be as they are.
+func returnFromAbsence(p *plant) {
+	clear(p.cut)
+	clear(p.errors)
+	p.dead = false
+	play := func(windows int) (direct, member string) {
+		for range windows {
+			p.at(3 * time.Second)
+			p.poll()
+			direct, member = p.close()
+		}
+		return direct, member
+	}
+	play(10)
+	p.stopMember()
+	for range 3 {
+		p.at(time.Second)
+		p.flip(plantLines[p.random.IntN(len(plantLines))])
+		play(1)
+	}
+	p.relay.mu.Lock()
+	p.relay.dropFrames()
+	p.relay.mu.Unlock()
+	wiped := p.random.IntN(2) == 0
+	if wiped {
+		p.member = newJudge(plantConfig)
+	}
+	p.startMember()
+	direct, member := play(15)
+	for i, line := range plantLines {
+		if truth := "A."[up(p.down[line])]; direct[i] == truth && member[i] != truth {
+			p.Errorf("on its return, wiped %t, the member gives %s for %s:\n%s", wiped, member, direct, p.member.explain())
+		}
 	}
 }
 
@@ -194,12 +234,30 @@ func playBothWays(p *plant) {
 		direct, member := p.close()
 		story, verdicts = append(story, fmt.Sprintf("%d: %s %s %q", window, direct, member, happened)), verdicts+direct
 		if direct != member {
-			var explained strings.Builder
-			must.Do(p.member.Explain(&explained, func(string) string { return "" }))
-			p.Fatalf("the verdicts are, directly and through the relay:\n%s\n%s", strings.Join(story, "\n"), explained.String())
+			p.Fatalf("the verdicts are, directly and through the relay:\n%s\n%s", strings.Join(story, "\n"), p.member.explain())
 		}
 	}
 	if !strings.Contains(verdicts, "A") || !strings.Contains(verdicts, ".") {
 		p.Errorf("the story tests nothing: %s", verdicts)
 	}
+}
+
+func TestALineThatTheRelayHasNotHeardOfIsNotHealthy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tw := newTwins(t, plantConfig, "a")
+		tw.tellMembers([]string{"a", "new"})
+		for _, want := range []string{".b", ".."} {
+			member := ""
+			for range 5 {
+				tw.at(time.Second)
+				tw.member.Take([]feed.Sample{{Series: &feed.Series{Subject: &feed.Subject{Line: "new"}, Name: &feed.Name{Metric: "probe_success"}}, Time: time.Now(), Value: 1}}, true, nil)
+				tw.write(fmt.Sprintf("if,line=a ifOperStatus=1 %d\n", time.Now().UnixNano()))
+				_, member = tw.close()
+			}
+			if member != want {
+				t.Errorf("the member gives %s, not %s", member, want)
+			}
+			tw.tellRelay(tw.lines)
+		}
+	})
 }

@@ -233,6 +233,14 @@ func (j *judge) close(window int64, behind map[string]relayed.Lag) string {
 	return string(letters)
 }
 
+func (j *judge) explain() string {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	var text strings.Builder
+	must.Do(j.Explain(&text, func(string) string { return "" }))
+	return text.String()
+}
+
 func (j *judge) find(s *feed.Sample) (line int, _ *detect.Stream, _ detect.Sample) {
 	if s.Route == nil {
 		s.Route = &detect.Stream{Metric: s.Metric, Labels: s.Labels, Sum: s.Sum}

@@ -50,16 +50,21 @@ func (h *held) newest() (found int) {
 	return found
 }
 
+// holds returns the position of a value, or else the count.
+func (h *held) holds(bits uint64, word string) (at int) {
+	for at < int(h.count) && (h.values[at].bits != bits || h.word(at) != word) {
+		at++
+	}
+	return at
+}
+
 // note takes a sample that arrived at some Unix time. It reports whether that follows an older one as the newest.
 func (h *held) note(e *relayed.Entry, arrived time.Duration) (follows bool) {
 	if h.count > 0 && !h.values[0].usable(arrived) { // It was refused, and any later sample ends the doubt.
 		h.remove(0)
 	}
-	one, same := value{e.At, math.Float64bits(e.Value)}, 0
-	for same < int(h.count) && (h.values[same].bits != one.bits || h.word(same) != e.Word) {
-		same++
-	}
-	newest := h.newest()
+	one := value{e.At, math.Float64bits(e.Value)}
+	same, newest := h.holds(one.bits, e.Word), h.newest()
 	lead := e.At - h.values[newest].at
 	switch {
 	case h.count == 0:

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -113,12 +114,14 @@ func (s *series) testBeforeSilence(m *metric, samples []sample, at *moment, buff
 }
 
 // testNewest tests the samples that give the window its verdict. Late ones count too, so that no fault is lost. But if the series had
-// a clear fault in the last window anyway, they could only make its alert outlast its repair. They are then tested by themselves, first.
+// a clear fault in its last window anyway, they could only make its alert outlast its repair. They are then tested by themselves, first.
 // That is only for a steady fault. One that comes and goes often spares the few samples that are on time.
 func (s *series) testNewest(m *metric, samples []sample, at *moment, buffers *scratch) {
 	late := 0
-	if hasAlerted := s.Told && s.P > 0 && s.P <= toldClear && s.Until >= at.start; hasAlerted && !s.Paced && s.failsSteadily(at) {
-		late = slices.IndexFunc(samples, func(one sample) bool { return at.timeOf(one) >= at.start })
+	if hasAlerted := s.Told && s.P > 0 && s.P <= toldClear; hasAlerted && !s.Paced && s.failsSteadily(at) {
+		// After a gap in which its verdict has lapsed, the late samples may hold a repair and another fault. Only the first fault is old news.
+		lapsed := s.Until < at.start
+		late = slices.IndexFunc(samples, func(one sample) bool { return at.timeOf(one) >= at.start || lapsed && !s.repeatsFault(m, one.value) })
 	}
 	if late <= 0 {
 		s.test(m, samples, at, buffers)
@@ -129,6 +132,14 @@ func (s *series) testNewest(m *metric, samples []sample, at *moment, buffers *sc
 	s.test(m, samples[:late], at, buffers)
 	s.test(m, samples[late:], at, buffers)
 	s.Until, s.Reader.Batch = max(s.Until, whole.Until), whole.Reader.Batch
+}
+
+// repeatsFault reports whether a value is more like the series' last, which was faulty, than like a healthy one. A counter's total does not show that.
+func (s *series) repeatsFault(m *metric, v float64) bool {
+	if m.role != noRole {
+		return m.failure(v) > 0
+	}
+	return !s.Reader.Counter && math.Abs(v-s.Reader.LastValue) < math.Abs(s.Value-s.Expected)/2
 }
 
 // failsSteadily reports whether a series has had no relapse, and no good sample since its alert began or for three windows.

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -37,6 +38,7 @@ type total struct {
 	sum     float64
 	ends    [remembered]int64   // of the newest points that were counted, newest first
 	fills   [remembered]float64 // the rate at which the gap before each was made up for, or noGap
+	tested  [remembered]float64 // the total that was passed on with each, or NaN
 	length  int64               // of the newest point, or 0 if unknown
 	rate    float64             // of that point, by the nanosecond
 	usual   float64             // a running mean of the rates
@@ -105,7 +107,7 @@ func (p *otlpParser) delta(s *Series, m *otlpMetric, pt otlpPoint) {
 	case pt.end == 0:
 		p.reject(Malformed, m, "a delta needs its time")
 	case slices.Contains(t.ends[:], pt.end):
-		p.drop(Ignored, 1, func() string { return fmt.Sprintf("%.80q has a delta that was counted before", m.name) })
+		p.repeat(s, t, slices.Index(t.ends[:], pt.end))
 	case t.opens(pt):
 		t.opening = pt.end
 		p.reject(Ignored, m, "a delta does not follow on from the last, as after a restart, so it may have counted for longer than it says")
@@ -119,10 +121,24 @@ func (p *otlpParser) delta(s *Series, m *otlpMetric, pt otlpPoint) {
 	case t.addOvertaken(pt): // The test sees it with the next two points.
 	case t.ends[0]-pt.end > int64(rewindAfter) && p.arrived.Sub(t.moved) > rewindAfter:
 		*t = total{sum: t.sum, moved: p.arrived}
-		t.remember(0, pt.end, noGap)
+		t.remember(0, pt.end, noGap, t.sum)
 		p.add(s, time.Unix(0, pt.end), t.sum, "")
 	default:
 		p.reject(Ignored, m, "a delta came after newer ones, and cannot be counted now: send them in order, or as a cumulative sum")
+	}
+}
+
+// repeat passes on again the total of a point that was counted before, as a repeated cumulative sum would.
+// Its first write may have been refused by the disk, so this one must wait for a sync of its own.
+func (p *otlpParser) repeat(s *Series, t *total, point int) {
+	if s.Sum == nil || math.IsNaN(t.tested[point]) { // The newest stands for it. Only that can begin a series.
+		point = slices.IndexFunc(t.tested[:], func(total float64) bool { return !math.IsNaN(total) })
+	}
+	if s.Sum == nil {
+		s.Sum = &stream.Sum{Rate: t.rate, Rated: t.length > 0, Continued: true}
+	}
+	if point >= 0 && t.ends[point] != 0 {
+		p.add(s, time.Unix(0, t.ends[point]), t.tested[point], "")
 	}
 }
 
@@ -147,15 +163,17 @@ func (t *total) undoWrongDate(pt otlpPoint, now time.Time) {
 	for t.ahead(t.ends[0], now) > wrongFrom && t.ahead(t.ends[0], now)/2 > t.ahead(pt.end, now).Abs() {
 		copy(t.ends[:], t.ends[1:])
 		copy(t.fills[:], t.fills[1:])
+		copy(t.tested[:], t.tested[1:])
 		t.ends[remembered-1], t.undone = 0, true
 	}
 }
 
 // remember puts a point in its place, and forgets the oldest.
-func (t *total) remember(i int, end int64, fill float64) {
+func (t *total) remember(i int, end int64, fill, tested float64) {
 	copy(t.ends[i+1:], t.ends[i:])
 	copy(t.fills[i+1:], t.fills[i:])
-	t.ends[i], t.fills[i] = end, fill
+	copy(t.tested[i+1:], t.tested[i:])
+	t.ends[i], t.fills[i], t.tested[i] = end, fill, tested
 }
 
 // add counts a point that is newer than all others, and returns the total to test.
@@ -191,7 +209,7 @@ func (t *total) add(pt otlpPoint, now time.Time) float64 {
 	// Errors that lasted then show in two polls, and a backlog of usual traffic in one at most.
 	waiting := max(t.late-max(t.peak-pt.value, 0), 0)
 	t.length, t.rate, t.moved, t.late, t.peak = length, rate, now, 0, 0
-	t.remember(0, pt.end, fill)
+	t.remember(0, pt.end, fill, t.sum-waiting)
 	return t.sum - waiting
 }
 
@@ -232,7 +250,7 @@ func (t *total) addOvertaken(pt otlpPoint) bool {
 		return false
 	}
 	t.sum, t.late, t.peak = t.sum+extra, t.late+extra, max(t.peak, pt.value)
-	t.remember(i, pt.end, fill)
+	t.remember(i, pt.end, fill, math.NaN())
 	return true
 }
 

@@ -128,7 +128,7 @@ func TestDeltasBecomeATotal(t *testing.T) {
 		points []point
 		totals string
 	}{
-		"sent again":             {[]point{{2, 10}, {3, 10}, {3, 10}, {2, 10}, {4, 10}}, "10 20 30"},
+		"sent again":             {[]point{{2, 10}, {3, 10}, {3, 10}, {2, 10}, {4, 10}}, "10 20 20 20 30"},
 		"overtaken":              {[]point{{2, 10}, {4, 10}, {3, 10}, {5, 10}}, "10 30 40"},
 		"a burst after a gap":    {[]point{{2, 0}, {6, 50}}, "0 50"},
 		"the device restarts":    {[]point{{2, 10}, {3, -500}, {4, 10}}, "10 0 10"},

@@ -77,6 +77,8 @@ type catalogue struct {
 	most, kept int
 	// marked is when the series last had their next cleared. One that has a next has been sent since.
 	marked time.Time
+	// newest has the last that were made, which the sink may not have seen yet.
+	newest []*Series
 }
 
 var seed = maphash.MakeSeed()
@@ -112,12 +114,16 @@ func (c *catalogue) enter(key uint64, ls labels) *Series {
 	}
 	c.byKey[key], c.last.next, c.last = s, s, s
 	c.bytes += entryBytes
+	c.newest = append(c.newest[max(0, len(c.newest)-batchSize):], s)
 	return s
 }
 
 // sweep keeps only the series that the sink has a route for, and that are still sent. If those are too many it keeps none.
 func (c *catalogue) sweep(now time.Time) {
-	all := c.byKey
+	all, newest := c.byKey, map[*Series]bool{c.last: true}
+	for _, s := range c.newest {
+		newest[s] = true
+	}
 	c.byKey, c.subjects, c.names, c.last = map[uint64]*Series{}, map[string]*Subject{}, map[Name]*Name{}, new(Series)
 	c.bytes, c.kept = 0, 0
 	if c.most == 0 {
@@ -125,7 +131,7 @@ func (c *catalogue) sweep(now time.Time) {
 	}
 	due := now.Sub(c.marked) > idleFor
 	for key, s := range all {
-		if s.Route != nil && (s.next != nil || !due) {
+		if s.Route != nil && (s.next != nil || !due) || newest[s] {
 			c.byKey[key] = s
 			c.bytes += entryBytes + len(s.Line) + len(s.Labels) + len(s.Metric)
 		}

@@ -62,7 +62,10 @@ func (s *Subscriber) keepReading(ctx context.Context, sub *subscription) {
 		hangUp(nil)
 		if wanted || caughtUp {
 			worked = time.Now()
-		} else if time.Since(worked) > warnAfter {
+		} else {
+			sub.away.Store(true)
+		}
+		if time.Since(worked) > warnAfter {
 			warning.Do(func() {
 				s.Logger.Warn("cannot read from a relay, so its lines are blind", "relay", sub.Name, "address", sub.Address, "error", err)
 			})
@@ -97,7 +100,7 @@ func (s *Subscriber) read(ctx context.Context, sub *subscription, in *intake) er
 			err = in.frame(ctx, kind, body)
 			s.publish(ctx, sub, in)
 		} else if len(body) == 8 && in.opening == nil {
-			sub.caughtUp.Store(int64(min(time.Duration(binary.BigEndian.Uint64(body)), s.uptime())))
+			s.noteCaughtUp(sub, time.Duration(binary.BigEndian.Uint64(body)))
 		}
 		if err != nil {
 			return err

@@ -44,3 +44,22 @@ func BenchmarkIntake(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*series), "ns/sample")
 }
+
+func TestALineWithTooManySeriesCostsNoOther(t *testing.T) {
+	host := new(countingHost)
+	in := newIntake(host)
+	in.room = 100 * definitionBytes
+	for _, sessions := range []int{1000, 10} { // The relay has dropped most by the second connection.
+		in.begin(map[string]bool{"busy": true, "calm": true}, map[string]lack{}, false)
+		var held Chunk
+		for i := range sessions {
+			held.Add(&Entry{Series: uint64(1 + i), Definition: &Definition{Subject: &feed.Subject{Line: "busy"}, Name: &feed.Name{Metric: fmt.Sprint(i)}}})
+		}
+		held.Add(&Entry{Series: 5000, Definition: &Definition{Subject: &feed.Subject{Line: "calm"}, Name: &feed.Name{Metric: "link"}}})
+		must.Do(in.frame(t.Context(), KindHeld, held.Bytes))
+		must.Do(in.frame(t.Context(), KindHeldEnd, nil))
+		if (in.lacking["busy"] == crowded) != (sessions > 100) || in.lacking["calm"] != 0 || in.series[5000] == nil || len(in.series) > min(sessions+1, 200) {
+			t.Errorf("of %d sessions it has %d series, and lacks %v", sessions, len(in.series), in.lacking)
+		}
+	}
+}

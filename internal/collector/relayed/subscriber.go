@@ -60,6 +60,9 @@ type subscription struct {
 	// caughtUp is the time, since the subscriber began, up to which it has all that the relay had taken. It is 0 until then.
 	caughtUp atomic.Int64
 	since    time.Duration
+	// away says that a connection has failed since it last caught up. returned is when it last did so after that, or after it was behind.
+	away     atomic.Bool
+	returned atomic.Int64
 
 	// These need the subscriber's lock. lines is replaced, and never changed.
 	lines map[string]bool
@@ -223,6 +226,38 @@ func (s *Subscriber) Run(ctx context.Context) {
 // pingEvery is often enough that a window is reported healthy only if nearly all that was taken in it has come.
 func (s *Subscriber) pingEvery() time.Duration { return min(2*time.Second, s.Window/4) }
 
+// longestLag is two missed pings.
+func (s *Subscriber) longestLag() time.Duration { return 5 * s.pingEvery() / 2 }
+
+// noteCaughtUp takes the time of a ping that has come back.
+func (s *Subscriber) noteCaughtUp(sub *subscription, sent time.Duration) {
+	now := s.uptime()
+	before := time.Duration(sub.caughtUp.Load())
+	if wasAway := sub.away.Load() || before != 0 && now-before > s.longestLag(); wasAway {
+		sub.returned.Store(int64(now))
+	}
+	sub.away.Store(false)
+	sub.caughtUp.Store(int64(min(sent, now)))
+}
+
+// ReturnsWithin is the time in which all members come back to a relay that they had lost.
+const ReturnsWithin = 3 * time.Second
+
+// Returning returns the lines of the relays that it has lost, or has only just come back to. Other members may get their backlogs a little later.
+func (s *Subscriber) Returning() (lines []map[string]bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.uptime()
+	for _, sub := range s.subscriptions {
+		returned, caughtUp := time.Duration(sub.returned.Load()), time.Duration(sub.caughtUp.Load())
+		behind := caughtUp != 0 && now-caughtUp > s.longestLag()
+		if sub.away.Load() || behind || returned != 0 && now-returned < ReturnsWithin {
+			lines = append(lines, sub.lines)
+		}
+	}
+	return lines
+}
+
 // A Lag says by how much a line's samples may be behind those that its relay has taken.
 type Lag struct {
 	Relay string
@@ -240,7 +275,7 @@ func (s *Subscriber) Behind() map[string]Lag {
 	for _, sub := range s.subscriptions {
 		caughtUp := time.Duration(sub.caughtUp.Load())
 		by := now - max(caughtUp, sub.since) + 1
-		if caughtUp == 0 || by > 5*s.pingEvery()/2 {
+		if caughtUp == 0 || by > s.longestLag() {
 			for line := range sub.lines {
 				lags[line] = Lag{sub.Name, by, "does not answer, or is behind"}
 			}

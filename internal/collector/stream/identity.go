@@ -3,6 +3,7 @@ package stream
 import (
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
 	"github.com/cespare/xxhash/v2"
@@ -33,8 +34,8 @@ func Identify(ls Labels, targeted bool, config profile.Config, m profile.Meaning
 	}
 	var identifying, part, rest, poller []string
 	for _, entry := range config.Identifying(m) {
-		if at := slices.IndexFunc(entry, func(name string) bool { return spelt[profile.Fold(name)] != "" }); at >= 0 {
-			identifying = append(identifying, spelt[profile.Fold(entry[at])])
+		if at := slices.IndexFunc(entry, func(name string) bool { return spelt[foldDeclared(name)] != "" }); at >= 0 {
+			identifying = append(identifying, spelt[foldDeclared(entry[at])])
 		}
 	}
 	for name, value := range ls.All() {
@@ -54,6 +55,17 @@ func Identify(ls Labels, targeted bool, config profile.Config, m profile.Meaning
 		id.Poller = fingerprint(poller)
 	}
 	return id
+}
+
+// folded has the names that profiles and configs declare. To fold each for every new series took most of a large collector's start.
+var folded sync.Map
+
+func foldDeclared(name string) string {
+	known, ok := folded.Load(name)
+	if !ok {
+		known, _ = folded.LoadOrStore(name, profile.Fold(name))
+	}
+	return known.(string)
 }
 
 // Labels returns all but those of its poller.

@@ -96,20 +96,6 @@ func (ls Labels) Pass(only map[string]string) bool {
 	return true
 }
 
-// Difference returns the labels of each set that the other lacks, or has another value of.
-func Difference(a, b Labels) (onlyA, onlyB Labels) {
-	only := func(ls, other Labels) Labels {
-		var pairs []string
-		for name, value := range ls.All() {
-			if other.Get(name) != value {
-				pairs = append(pairs, name+"="+value)
-			}
-		}
-		return Join(pairs)
-	}
-	return only(a, b), only(b, a)
-}
-
 // SameChange reports whether each label in which from differs from to has changed just so from former to present. There must be one.
 func SameChange(former, present, from, to Labels) bool {
 	for name := range (from + "," + to).All() {
@@ -118,16 +104,6 @@ func SameChange(former, present, from, to Labels) bool {
 		}
 	}
 	return from != to
-}
-
-// Predate reports whether one of the labels is still as it was before a change from former to present.
-func (ls Labels) Predate(former, present Labels) bool {
-	for name := range (former + "," + present).All() {
-		if old := former.Get(name); old != present.Get(name) && ls.Get(name) == old {
-			return true
-		}
-	}
-	return false
 }
 
 // Telling returns the names of a few labels that tell all the sets apart. It depends only on the sets, and not on their order.

@@ -1,0 +1,179 @@
+package relay
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/collector/relayed"
+	identities "github.com/quorvet/quorvet/internal/collector/stream"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// A calendar gives a relay's shelf samples at any time, with no journal and no members.
+type calendar struct {
+	*Relay
+	now   time.Duration
+	names []string
+}
+
+func newCalendar(t *testing.T, lines int) *calendar {
+	c := &calendar{Relay: must.Get(New(Config{Credentials: new(identity.Credentials), Data: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})), now: unixNow()}
+	for i := range lines {
+		c.names = append(c.names, fmt.Sprintf("L%06d", i))
+	}
+	c.adopt(wire.RelayDuty{Streams: []wire.RelayStream{{Version: 2, Lines: c.names}}})
+	return c
+}
+
+// send gives every line some samples, a minute apart from now on. It returns the first line's series, or nil if there was no room.
+func (c *calendar) send(metric, labels string, values ...float64) (first *series) {
+	name := &feed.Name{Metric: metric}
+	for _, line := range c.names {
+		s := c.find(&feed.Sample{Series: &feed.Series{Subject: &feed.Subject{Line: line, Labels: identities.Labels(labels)}, Name: name}}, secondOf(c.now))
+		if s == nil {
+			return nil
+		}
+		for i, v := range values {
+			at := c.now + time.Duration(i)*time.Minute
+			s.take(&relayed.Entry{At: int64(at), Value: v}, at)
+		}
+		first = cmp.Or(first, s)
+	}
+	return first
+}
+
+func (c *calendar) pass(d time.Duration) {
+	c.now += d
+	for c.tidySome(secondOf(c.now)); len(c.untidied) > 0; {
+		c.tidySome(secondOf(c.now))
+	}
+}
+
+var steadyPolls = make([]float64, pollBeats+2)
+
+// Each day brings a new pod, a new number for an interface, and a session. QUORVET_RELAY_LINES gives it more lines.
+func TestAYearOfChurnCostsNoStateAndLittleRoom(t *testing.T) {
+	lengthy.Test(t)
+	lines, _ := strconv.Atoi(os.Getenv("QUORVET_RELAY_LINES"))
+	c := newCalendar(t, cmp.Or(lines, 5))
+	steady := []*series{c.send("link", "", 1), c.send("link", "ifName=dsl1", 1, 2), c.send("lock", "channel=3", 1)}
+	for day := range 365 {
+		for metric := range 5 {
+			c.send(fmt.Sprint("errors", metric), fmt.Sprint("pod=p", day), steadyPolls...)
+		}
+		c.send("ifInErrors", fmt.Sprint("ifIndex=", day), steadyPolls...)
+		c.send("session", fmt.Sprint("id=", day), 1)
+		c.now += time.Duration(len(steadyPolls)) * time.Minute
+		c.pass(0)
+		resent := c.send("status", fmt.Sprint("pod=p", day), float64(day%2))
+		c.pass(0)
+		c.pass(24*time.Hour - time.Duration(len(steadyPolls))*time.Minute)
+		for _, s := range append(steady, resent) {
+			if s.line == nil {
+				t.Fatalf("on day %d it dropped %s{%s}", day, s.Metric, s.Labels)
+			}
+		}
+		if c.count > (mostTested+10)*len(c.names) {
+			t.Fatalf("on day %d it holds %d series", day, c.count)
+		}
+	}
+	t.Logf("it holds %d series, and has evicted %d", c.count, c.evicted.Load())
+}
+
+func TestAStateStaysHoweverFullTheRelayIs(t *testing.T) {
+	c := newCalendar(t, 1)
+	state := c.send("link", "", 1)
+	c.count = mostSeries - 1 // as if other lines had them
+	polled := c.send("errors", "", steadyPolls...)
+	if c.send("other", "", 1) != nil {
+		t.Error("a full relay took another series")
+	}
+	c.pass(100 * 24 * time.Hour)
+	if state.line == nil || polled.line != nil || c.send("other", "", 1) == nil {
+		t.Errorf("it kept the state: %t, and the series that had stopped: %t", state.line != nil, polled.line != nil)
+	}
+}
+
+func TestALineThatIsFullOfSessionsStillTakesAState(t *testing.T) {
+	c := newCalendar(t, 1)
+	var states []*series
+	for session := range 3 * mostOfLine {
+		c.now += time.Second
+		c.send("session", fmt.Sprint("id=", session), 1)
+		if session%100 == 0 {
+			states = append(states, c.send("link", fmt.Sprint("ifName=eth", session), 1))
+		}
+	}
+	c.pass(2 * crowdedFor)
+	for i, s := range states {
+		if s == nil || s.line == nil {
+			t.Errorf("it lacks state %d", i)
+		}
+	}
+}
+
+func TestAWordOfALinkThatFlappedOnABeatIsNotTakenForAPoll(t *testing.T) {
+	c := newCalendar(t, 1)
+	var down *series
+	for range 3 * pollBeats {
+		c.send("link", "state=up", 1)
+		c.pass(time.Minute)
+		down = c.send("link", "state=down", 1)
+		c.pass(time.Minute)
+	}
+	c.pass(10 * stoppedFor)
+	if down.line == nil {
+		t.Error("it dropped the link's state")
+	}
+}
+
+// K8: a line that is rewired to another relay's node changes without this one.
+func TestALineThatLeavesWithItsPollsLeavesNoState(t *testing.T) {
+	for _, stillPolled := range []bool{true, false} {
+		c := newCalendar(t, 1)
+		state := c.send("link", "", 1)
+		c.adopt(wire.RelayDuty{})
+		for range 3 * pollBeats {
+			c.send("errors", "", 0)
+			c.pass(time.Minute)
+		}
+		if !stillPolled {
+			c.pass(5 * time.Minute)
+		}
+		if kept := state.line != nil; kept != stillPolled {
+			t.Errorf("still polled: %t, but kept: %t", stillPolled, kept)
+		}
+	}
+}
+
+func BenchmarkTake(b *testing.B) {
+	r := must.Get(New(Config{Credentials: new(identity.Credentials), Data: b.TempDir(), Logger: slog.New(slog.DiscardHandler)}))
+	var names []string
+	var poll []feed.Sample
+	for i := range 3500 {
+		names = append(names, fmt.Sprintf("L%06d", i))
+		for metric := range 3 {
+			poll = append(poll, feed.Sample{Series: &feed.Series{Subject: &feed.Subject{Line: names[i]}, Name: &feed.Name{Metric: fmt.Sprint("m", metric)}}})
+		}
+	}
+	r.adopt(wire.RelayDuty{Streams: []wire.RelayStream{{Version: 2, Lines: names}}})
+	at := time.Now().Add(-1000 * time.Hour)
+	for turn := 0; b.Loop(); turn++ {
+		at = at.Add(10 * time.Second)
+		for i := range poll {
+			poll[i].Time, poll[i].Value = at, float64((turn+i)%7*(i%3))
+		}
+		r.Take(poll, false, new(feed.Receipt))
+		r.journal.unwritten = r.journal.unwritten[:0]
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(poll)), "ns/sample")
+}

@@ -1,0 +1,140 @@
+package relay
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	identities "github.com/quorvet/quorvet/internal/collector/stream"
+)
+
+// A state that is sent on change takes new labels when its line's polled series do. A collector that saw the change knows that.
+// A new one would take the old series for another link, and alert for good on a fault that has ended under the new labels.
+//
+// So the relay marks a series as replaced once a later one has the labels that are polled now, in place of some that no longer are.
+// A member's config may tell the two apart, so it is not dropped until its successor has been replaced in turn.
+
+// fewBeats is enough to show which labels are polled.
+const fewBeats = 2
+
+func (h *shelf) reviewReplaced(l *line, now second) {
+	unpolled := 0
+	for _, s := range l.series {
+		if !s.polled() {
+			unpolled++
+		}
+	}
+	if unpolled < 2 {
+		return
+	}
+	for _, alike := range h.alike(slices.DeleteFunc(slices.Clone(l.series), (*series).polled)) {
+		if len(alike) < 2 || len(alike) > mostTested {
+			continue
+		}
+		h.review(alike, pollsBeside(alike[0], now), now)
+		h.dropReplaced(alike)
+	}
+}
+
+func (h *shelf) review(alike []*series, polls *polledLabels, now second) {
+	for _, next := range alike {
+		rest := h.identity(next).Rest
+		unpolled := polls.firstUnpolled(rest)
+		for _, old := range alike {
+			if old == next || !strings.Contains(string(old.Labels), unpolled) { // That spares a line's sessions the rest.
+				continue
+			}
+			from, to := h.identity(old).Rest, rest
+			if from == to { // They differ only in their pollers.
+				from, to = old.Labels, next.Labels
+			}
+			if old.replaced || !polls.changed(from, to) {
+				continue
+			}
+			if next.replaced { // The polls have gone back to its labels.
+				next.revive(now)
+			}
+			old.replaced = h.follows(next, old, alike)
+		}
+	}
+}
+
+// follows reports whether a series began after another's last change, and has the later value. If they ran side by side, they are two links.
+func (h *shelf) follows(next, old *series, alike []*series) bool {
+	changed := old.values[old.newest()].at
+	if next.born <= old.born || next.values[next.newest()].at < changed {
+		return false
+	}
+	rest := h.identity(next).Rest
+	return rest == h.identity(old).Rest || !slices.ContainsFunc(alike, func(s *series) bool {
+		return !s.replaced && s.born < secondOf(time.Duration(changed)) && h.identity(s).Rest == rest
+	})
+}
+
+// dropReplaced keeps the last to be replaced, and any other with a value that the rest lack. That may show that their link has worked.
+func (h *shelf) dropReplaced(alike []*series) {
+	for _, s := range alike {
+		outlived := func(other *series) bool { return other.replaced && other.born > s.born }
+		if s.replaced && slices.ContainsFunc(alike, outlived) && (s.measured() || s.addsNoValue(alike)) {
+			h.drop(s)
+		}
+	}
+}
+
+func (s *series) addsNoValue(alike []*series) bool {
+	for i, v := range s.values[:s.count] {
+		hasIt := func(other *series) bool {
+			return other.born > s.born && other.holds(v.bits, s.word(i)) < int(other.count)
+		}
+		if !slices.ContainsFunc(alike, hasIt) {
+			return false
+		}
+	}
+	return true
+}
+
+// polledLabels says which labels a line's series are polled with now.
+type polledLabels struct {
+	series []*series
+	known  map[[2]string]bool
+}
+
+// pollsBeside returns those of a series' line, less its own metric.
+func pollsBeside(own *series, now second) *polledLabels {
+	polls := &polledLabels{known: map[[2]string]bool{}}
+	for _, s := range own.line.series {
+		if s.beats >= fewBeats && !s.overdue(now) && s.Metric != own.Metric {
+			polls.series = append(polls.series, s)
+		}
+	}
+	return polls
+}
+
+func (p *polledLabels) have(name, value string) bool {
+	has, known := p.known[[2]string{name, value}]
+	if !known {
+		has = slices.ContainsFunc(p.series, func(s *series) bool { return s.Labels.Get(name) == value })
+		p.known[[2]string{name, value}] = has
+	}
+	return has
+}
+
+// firstUnpolled returns one of some labels that no series has, with its value, or nothing.
+func (p *polledLabels) firstUnpolled(labels identities.Labels) string {
+	for name, value := range labels.All() {
+		if !p.have(name, value) {
+			return name + "=" + value
+		}
+	}
+	return ""
+}
+
+// changed reports whether, in each label in which two sets differ, some series has the second's value and none the first's.
+func (p *polledLabels) changed(from, to identities.Labels) bool {
+	for name := range (from + "," + to).All() {
+		if old, now := from.Get(name), to.Get(name); old != now && (!p.have(name, now) || p.have(name, old)) {
+			return false
+		}
+	}
+	return from != to
+}
