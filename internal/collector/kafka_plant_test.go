@@ -216,8 +216,9 @@ func (p *plant) wantText(path, pattern string) {
 
 func (p *plant) read() kafka.Stats { return p.kafka.Load().Stats() }
 
-// expire removes every record so far.
+// expire removes every record so far. A collector's fetch that is due at this very moment goes first, or chance would decide what it has read.
 func (p *plant) expire() {
+	synctest.Wait()
 	for _, partition := range p.brokers.PartitionInfos(topic) {
 		must.Do(p.brokers.DeleteRecords(topic, partition.Partition, partition.HighWatermark))
 	}
