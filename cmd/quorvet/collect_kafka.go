@@ -23,7 +23,7 @@ type kafkaFlags struct {
 	Topic        string   `name:"kafka-topic" placeholder:"NAME" help:"The topic. Each record's key should be its node's name."`
 	Format       string   `name:"kafka-format" placeholder:"FORMAT" help:"How the records are written: influx, otlp, otlp-json or gnmic. Default: influx."`
 	Hash         string   `name:"kafka-hash" placeholder:"HASH" help:"The producers' hash of keys: murmur2, fnv1a or crc32. Only the partitions of the collector's nodes are then read. Default: read all."`
-	Keys         []string `name:"kafka-keys" placeholder:"PATTERN" help:"With --kafka-hash, every key that a node's records have, such as {node}:57400:lines. Default: {node}."`
+	Keys         []string `name:"kafka-keys" placeholder:"PATTERN" help:"With --kafka-hash, every key that a node's records have, such as {node}:::lines. Default: {node}."`
 	Partitions   []string `name:"kafka-partitions" placeholder:"N-M" help:"Read only these partitions, whatever their keys."`
 	TLS          bool     `name:"kafka-tls" help:"Use TLS to brokers on loopback too. Others get it by default."`
 	NoTLS        bool     `name:"kafka-no-tls" help:"Read samples, and sign in, unencrypted beyond loopback too."`

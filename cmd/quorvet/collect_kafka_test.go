@@ -31,6 +31,7 @@ func (firstNews) Ready() bool                    { return true }
 func (firstNews) Now() time.Time                 { return time.Now() }
 func (firstNews) OnChange(*feed.Series) bool     { return false }
 func (firstNews) ForgetStates([]string)          {}
+func (firstNews) HasUnprovenState(string) bool   { return false }
 func (firstNews) Drop(feed.Problem, int, string) {}
 
 func (firstNews) Duty() kafka.Duty {

@@ -58,11 +58,18 @@ func (c kafkaHost) ForgetStates(lines []string) {
 	}
 }
 
+func (c kafkaHost) HasUnprovenState(name string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	line, tested := c.lineTable.index[name]
+	return tested && c.detector.HasUnprovenState(line)
+}
+
 func (c kafkaHost) Duty() kafka.Duty {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	duty := kafka.Duty{Lines: c.lineTable.index, Nodes: c.lineTable.nodes, Generation: c.generation, Window: c.config.Window, Lead: c.clusterLead()}
-	duty.Guessed, duty.Configured = c.guessing(), c.configured
+	duty.NodeOf, duty.Guessed, duty.Configured = c.lineTable.nodeOf, c.guessing(), c.configured
 	duty.OnChange = append(c.detector.OnChangeMetrics(), c.lack.awaited...)
 	duty.LacksStates = c.lack.some || len(c.lack.awaited) > 0
 	duty.Inherited, duty.Alive = c.lack.inherited, c.lack.alive

@@ -3,6 +3,7 @@ package collector
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -16,8 +17,9 @@ import (
 type lineTable struct {
 	assignment *wire.Assignment // nil until the first arrives
 	lines      []string
-	index      map[string]int  // of lines
-	nodes      map[string]bool // that they are on
+	index      map[string]int    // of lines
+	nodes      map[string]bool   // that they are on
+	nodeOf     map[string]string // by line
 	pools      []places.Pool
 	// displaced lines have lost their addresses to others, so nothing can show that they are well.
 	displaced map[string]bool
@@ -67,10 +69,15 @@ func newLineTable(a *wire.Assignment) lineTable {
 		r.index[name] = i
 	}
 	r.takeFacts(a)
-	r.nodes = map[string]bool{}
+	r.nodes, r.nodeOf = map[string]bool{}, map[string]string{}
 	for _, duty := range a.Duties() {
 		for _, node := range duty.Nodes {
 			r.nodes[node] = true
+		}
+		for _, wiring := range duty.Wiring { // That of a coming epoch is the newer, and comes last.
+			for position := range wiring.Positions(len(duty.Lines)) {
+				r.nodeOf[duty.Lines[position]] = wiring.Node
+			}
 		}
 	}
 	for _, duty := range a.Duties()[1:] {
@@ -83,6 +90,10 @@ func newLineTable(a *wire.Assignment) lineTable {
 	}
 	r.pools = poolsOf(r)
 	return r
+}
+
+func (r lineTable) hasNodesOf(other lineTable) bool {
+	return maps.Equal(r.nodes, other.nodes) && maps.Equal(r.nodeOf, other.nodeOf)
 }
 
 func (c *Collector) currentLineTable() lineTable {
@@ -108,6 +119,8 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	starting := c.lineTable.assignment == nil
 	if starting || !slices.Equal(r.lines, c.lineTable.lines) {
 		c.detector.SetLines(r.lines)
+		c.generation++
+	} else if c.kafka.Load() != nil && !r.hasNodesOf(c.lineTable) { // Kafka's records are picked by their nodes.
 		c.generation++
 	}
 	r.wasAddressed = c.lineTable.wasAddressed

@@ -36,19 +36,49 @@ func (s keySample) fits(hash func([]byte, int) int, partitions int) bool {
 	return true
 }
 
-// suffixes returns what follows the nodes' names. Other collectors' nodes are taken to have as many colons as one of this one's.
-func (s keySample) suffixes(duty *Duty) []string {
-	colons := strings.Count(slices.Min(slices.Collect(maps.Keys(duty.Nodes))), ":")
+// suffixes returns what follows the nodes' names. Some are known from earlier keys.
+func (s keySample) suffixes(duty *Duty, known []string) []string {
+	ownNode := slices.Min(slices.Collect(maps.Keys(duty.Nodes)))
 	found := map[string]bool{}
 	for key := range s {
-		parts := strings.Split(key, ":")
-		node := string(duty.nodeOf([]byte(key)))
-		if node == "" {
-			node = strings.Join(parts[:min(len(parts), colons+1)], ":")
+		if node := duty.nodeOf([]byte(key)); node != nil {
+			found[key[len(node):]] = true
+		} else {
+			found[guessSuffix(key, ownNode, known)] = true
 		}
-		found[key[len(node):]] = true
 	}
 	return slices.Sorted(maps.Keys(found))
+}
+
+// guessSuffix is for the key of another collector's node. Unless it ends like a known key, its node is taken to have as many parts as one of this one's.
+// Names often have underscores, so those part them only if a known key shows that.
+func guessSuffix(key, ownNode string, known []string) (suffix string) {
+	parting := ":"
+	for _, one := range known {
+		if strings.HasSuffix(key, one) && len(one) > len(suffix) {
+			suffix = one
+		}
+		if strings.HasPrefix(one, "_") {
+			parting = separators
+		}
+	}
+	if suffix != "" {
+		return suffix
+	}
+	left := 0
+	for _, c := range parting {
+		left += strings.Count(ownNode, string(c))
+	}
+	for at, c := range key {
+		switch {
+		case !strings.ContainsRune(parting, c):
+		case left == 0:
+			return key[at:]
+		default:
+			left--
+		}
+	}
+	return ""
 }
 
 func (s keySample) namesANode(duty *Duty) bool {
@@ -65,7 +95,7 @@ func (c *Consumer) noteKey(key []byte, number int32, in part, duty *Duty) {
 	}
 	if node := duty.nodeOf(key); node != nil && len(key) <= longestName {
 		c.noteSuffixLocked(string(key[len(node):]))
-		c.foundOwnKey = true
+		c.foundOwnKey = c.foundOwnKey || c.chooser.picks(key, duty)
 	}
 }
 
@@ -81,7 +111,7 @@ func (c *Consumer) takeKeys(duty *Duty) (recent keySample, suffixes []string) {
 	defer c.mu.Unlock()
 	recent, c.keys = c.keys, keySample{}
 	if len(duty.Nodes) > 0 {
-		for _, suffix := range recent.suffixes(duty) {
+		for _, suffix := range recent.suffixes(duty, slices.Collect(maps.Keys(c.suffixes))) {
 			c.noteSuffixLocked(suffix)
 		}
 	}
@@ -128,7 +158,7 @@ func (c *Consumer) advise(duty *Duty, partitions int) {
 		c.logger.Warn("Kafka records are not where the flags say, so some of this collector's may go unread", "recent_records_fit", flags)
 	}
 	switch isNews := hash != "" && flags != c.advised; {
-	case stated && (!rightHash || slices.ContainsFunc(recent.suffixes(duty), unstated)):
+	case stated && (!rightHash || slices.ContainsFunc(recent.suffixes(duty, suffixes), unstated)):
 		c.keyLog.Do(warn)
 	case stated && isNews && slices.ContainsFunc(suffixes, unstated): // That key may be out of use, so once is enough.
 		warn()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"hash/fnv"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -13,6 +14,9 @@ import (
 
 // nodeMark stands for a node's name in the pattern of a key.
 const nodeMark = "{node}"
+
+// separators may follow a node's name in a key. gnmic puts an underscore before the subscription up to 0.42, and colons since.
+const separators = ":_"
 
 // hashes are the ways in which common producers pick a key's partition.
 var hashes = map[string]kgo.PartitionerHasher{
@@ -60,8 +64,8 @@ func (c Choice) check() (chooser, error) {
 	}
 	for _, pattern := range c.Keys {
 		suffix, named := strings.CutPrefix(strings.TrimSpace(pattern), nodeMark)
-		if !named || suffix != "" && suffix[0] != ':' {
-			return ch, fmt.Errorf("%.80q is no pattern of keys: write %s, which a colon and more may follow", pattern, nodeMark)
+		if !named || suffix != "" && strings.IndexAny(suffix, separators) != 0 {
+			return ch, fmt.Errorf("%.80q is no pattern of keys: write %s, which a colon or an underscore and more may follow", pattern, nodeMark)
 		}
 		ch.suffixes = append(ch.suffixes, suffix)
 	}
@@ -91,13 +95,28 @@ func parseRange(text string) ([2]int32, error) {
 // byKey reports whether the records are picked by their keys. If not, every record of a chosen partition is parsed.
 func (c *chooser) byKey(duty *Duty) bool { return c.hash != nil && len(duty.Nodes) > 0 }
 
+// picks reports whether a key is one of the duty's nodes'. An underscore is often part of another node's name, so what follows one must have been stated.
+func (c *chooser) picks(key []byte, duty *Duty) bool {
+	node := duty.nodeOf(key)
+	suffix := key[len(node):]
+	return node != nil && (len(suffix) == 0 || suffix[0] == ':' || slices.Contains(c.suffixes, string(suffix)))
+}
+
+// placesOf returns the partition of each of a node's keys. It needs a hash.
+func (c *chooser) placesOf(node string, partitions int) (numbers []int32) {
+	for _, suffix := range c.suffixes {
+		numbers = append(numbers, int32(c.hash([]byte(node+suffix), partitions)))
+	}
+	return numbers
+}
+
 // choose returns those of a topic's partitions that may carry the collector's records.
 func (c *chooser) choose(duty *Duty, partitions int) map[int32]bool {
 	chosen := map[int32]bool{}
 	if c.byKey(duty) {
 		for node := range duty.Nodes {
-			for _, suffix := range c.suffixes {
-				chosen[int32(c.hash([]byte(node+suffix), partitions))] = true
+			for _, number := range c.placesOf(node, partitions) {
+				chosen[number] = true
 			}
 		}
 		return chosen

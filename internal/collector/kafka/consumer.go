@@ -16,7 +16,8 @@
 // A state that is sent only on change is known only if every record since has been read. So nothing is passed over for good:
 //
 //   - What a jump skips is the partition's backlog, and is read next. If any such state is in use, its lines stay behind until then.
-//   - past.go reads back from where a partition was first followed, and past_deeper.go keeps that going while lines change.
+//   - scope.go notes since when each line's records have been kept. past.go reads back from there, and past_deeper.go keeps that going while lines change.
+//   - sought.go says which lines still wait for that.
 //   - states.go holds old states until the later records are read. If some cannot be, losses.go has the host forget the states.
 package kafka
 
@@ -55,18 +56,21 @@ type Host interface {
 	OnChange(*feed.Series) bool
 	// ForgetStates says that changes of such states may have been lost.
 	ForgetStates(lines []string)
+	// HasUnprovenState reports whether a line has been given such a state that could not yet show a fault, as of a link that was never seen up.
+	HasUnprovenState(line string) bool
 }
 
 // A Duty is what a collector needs at present. It never changes once made.
 type Duty struct {
 	Lines       map[string]int // only the keys count
 	Nodes       map[string]bool
+	NodeOf      map[string]string // by line, for those that have one
 	Window, Lag time.Duration
 	// Lead is how far the cluster's time is ahead of the clocks, if they have been set further back than it can follow.
 	Lead time.Duration
 	// Guessed says that no aggregator has confirmed the time yet.
 	Guessed bool
-	// Generation is never 0, and changes with the lines and with what their metrics mean.
+	// Generation is never 0, and grows with each change of the lines, their nodes, or what their metrics mean.
 	Generation int32
 	// Configured is the last generation in which that meaning changed.
 	Configured int32
@@ -84,9 +88,9 @@ func (d *Duty) hasLine(name string) bool {
 	return has
 }
 
-// nodeOf returns the part of a record's key that names one of the nodes, or nil. gnmic adds a port and a subscription after a colon.
+// nodeOf returns the part of a record's key that names one of the nodes, or nil. A port or a subscription may follow it.
 func (d *Duty) nodeOf(key []byte) []byte {
-	for ; len(key) > 0; key = key[:max(0, bytes.LastIndexByte(key, ':'))] {
+	for ; len(key) > 0; key = key[:max(0, bytes.LastIndexAny(key, separators))] {
 		if len(key) <= longestName && d.Nodes[string(key)] {
 			return key
 		}
@@ -104,6 +108,7 @@ type Consumer struct {
 
 	layout                              atomic.Pointer[layout]
 	failed                              atomic.Bool // since the layout was last asked for
+	seeksOwnStates                      atomic.Bool // some line has only a formerState, and the past may have a later one
 	ownBytes, badRecords                atomic.Int64
 	failureLog, badLog, keyLog, lossLog rate.Sometimes
 	silenceLog                          rate.Sometimes
@@ -124,7 +129,7 @@ type Consumer struct {
 	streams     streamTable
 	knownStates knownStates
 	chosen      map[int32]bool // the partitions to follow. Others are left once the lines have gone from them.
-	prunedFor   int32          // the generation of the duty whose lines are kept
+	scope       scope
 	keys        keySample
 	suffixes    map[string]bool // of all the keys that have been read: see noteKey
 	foundOwnKey bool
@@ -233,10 +238,7 @@ func (c *Consumer) choose(partitions int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.chosen = c.chooser.choose(&duty, partitions)
-	if duty.Generation != c.prunedFor {
-		c.prunedFor = duty.Generation
-		c.pruneLines(&duty)
-	}
+	c.followDutyLocked(&duty)
 	for number, p := range c.partitions {
 		// A partition that carries states may be silent for as long as none changes.
 		if !c.chosen[number] && (len(p.Lines) == 0 || len(duty.OnChange) == 0 && p.deserted()) {

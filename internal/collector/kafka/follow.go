@@ -21,7 +21,7 @@ const leastGather, mostGather = 50 * time.Millisecond, time.Second
 // So the pauses are long, and shorten as that nears. The caller still has its claim.
 func (r *round) gather() time.Duration {
 	for _, p := range r.claimed {
-		if p.hasBacklog() || p.past.to != 0 && (p.past.bytes < freePast || r.duty.LacksStates) {
+		if p.hasBacklog() || p.past.to != 0 && (p.past.bytes < freePast || r.needsPast()) {
 			return leastGather
 		}
 	}
@@ -46,6 +46,7 @@ func (c *Consumer) followLeader(ctx context.Context, leader int32) {
 			continue
 		}
 		r := round{Consumer: c, layout: l, leader: leader, claimed: claimed, duty: c.host.Duty(), paused: gathered}
+		r.begin()
 		err := cmp.Or(r.jump(ctx), r.readPresent(ctx), r.readBacklog(ctx), r.readPast(ctx))
 		switch {
 		case err != nil:
@@ -115,6 +116,16 @@ type round struct {
 	duty    Duty
 	paused  time.Duration // for records to gather, since a round last reached the end
 	more    bool          // it has made headway, and left records unread
+}
+
+// begin has the past read again if the round's duty wants records that earlier rounds have passed over.
+func (r *round) begin() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.followDutyLocked(&r.duty)
+	for _, p := range r.claimed {
+		p.followScope(&r.scope, r.duty.Generation)
+	}
 }
 
 // jump takes each partition that has fallen behind to its oldest record that may still be tested.
@@ -227,7 +238,8 @@ func (r *round) readBackAfterLoss(ctx context.Context, number int32, p *partitio
 		}
 		p.setFloor(floor, lost)
 		p.at.Epoch, p.Resume.cursor = nil, cursor{Offset: min(from, offset)}
-		p.backlog.from, p.backlog.to, p.past = from, offset, pastBefore(min(from, offset))
+		p.backlog.from, p.backlog.to = from, offset
+		p.past.beginBefore(min(from, offset))
 	}
 	return err
 }
@@ -301,7 +313,7 @@ func (r *round) take(number int32, p *partition, got chunk, within span) (next i
 		r.loseToCompaction(number, p)
 	}
 	r.mu.Unlock()
-	r.filter = freshFilter{Consumer: r.Consumer, partition: p, part: within.part, duty: &r.duty, paused: r.paused}
+	r.filter = freshFilter{Consumer: r.Consumer, number: number, partition: p, part: within.part, duty: &r.duty, paused: r.paused}
 	reader := r.readerOf(within.part)
 	var key []byte // Most records have that of the one before.
 	var bytes int64
@@ -311,8 +323,12 @@ func (r *round) take(number int32, p *partition, got chunk, within span) (next i
 			one.millis = max(within.since.UnixMilli(), one.offset+1)
 		}
 		if !begun || string(one.key) != string(key) {
-			key, begun, wanted = append(key[:0], one.key...), true, !byKey || r.duty.nodeOf(one.key) != nil
+			key, begun, wanted = append(key[:0], one.key...), true, !byKey || r.chooser.picks(one.key, &r.duty)
 			r.noteKey(key, number, within.part, &r.duty)
+			if within.part == thePast && wanted {
+				reader.Flush()
+				r.filter.node = string(r.duty.nodeOf(key))
+			}
 		}
 		if !wanted || one.offset >= within.to {
 			return
@@ -349,8 +365,9 @@ func (c *Consumer) countBad(number int32, offset int64, err error) {
 // loseToCompaction has every state read again. A record that is left is the last of its key, so its state can be trusted. The caller holds the lock.
 func (r *round) loseToCompaction(number int32, p *partition) {
 	r.loseRecords(number, p)
-	if p.past = pastBefore(p.at.Offset); p.hasBacklog() {
-		p.backlog.to, p.past = p.at.Offset, pastBefore(p.backlog.from)
+	if p.past.beginBefore(p.at.Offset); p.hasBacklog() {
+		p.backlog.to = p.at.Offset
+		p.past.beginBefore(p.backlog.from)
 	}
 }
 
@@ -369,5 +386,5 @@ func (r *round) loseBatch(number int32, p *partition, in part, offset int64) {
 		p.backlog.from = p.backlog.to
 	}
 	r.loseRecords(number, p)
-	p.past = past{}
+	p.past.beginBefore(0)
 }

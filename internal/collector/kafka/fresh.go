@@ -26,8 +26,10 @@ func (d *Duty) stale(age, interval, usual time.Duration) bool {
 type freshFilter struct {
 	*Consumer
 	// These are of the records being parsed.
+	number     int32
 	partition  *partition
 	part       part
+	node       string // that their key names, if they are of the past
 	duty       *Duty
 	paused     time.Duration
 	own, all   int64 // samples
@@ -108,7 +110,7 @@ func (f *freshFilter) hear(at *point, now time.Time) {
 	case f.part == thePresent:
 		at.here = f.carry(f.partition, at.line, now)
 	default:
-		at.here = &carried{line: hearingOf(f.lines, at.line)}
+		at.here = &carried{line: f.hearingOf(at.line)}
 	}
 	if f.duty.Guessed && at.age < -farAhead {
 		at.here.line.misdated = true
@@ -149,7 +151,8 @@ func (f *freshFilter) siftOld(s *feed.Sample, here *carried, now time.Time) (due
 		here.Mixed = true
 		return f.part == theBacklog && now.Sub(s.Time) < longestPoll && s.Time.Before(now) && (own == nil || s.Time.After(own.newest.time()))
 	}
-	if f.part == thePast && f.partition.reading.newcomers[s.Line] || !f.noteState(s, now) {
+	isNewcomer := f.part == thePast && !f.partition.reading.tellsOf(s.Line, &f.scope)
+	if isNewcomer || !f.mayHoldNode(f.number, here.line.MovedTo) || !f.noteState(s, now) {
 		return false
 	}
 	if f.part == thePast {
@@ -164,8 +167,13 @@ func (f *freshFilter) noteState(s *feed.Sample, now time.Time) (trusted bool) {
 	if f.part == thePresent || !here.States {
 		here.States, here.Among = true, len(f.layout.Load().leaders)
 	}
+	if f.part == thePresent {
+		here.line.MovedTo, here.line.knownIn = "", max(here.line.knownIn, f.duty.Generation)
+	}
 	if f.part != thePast { // A state of the past waits for the end of its stretch, which may never be read.
-		here.line.Sought = false
+		here.line.Found = ownState
+	} else if f.node == f.duty.NodeOf[s.Line] {
+		here.keyedBy = f.node
 	}
 	if trusted = s.Offset >= max(f.partition.Floor, here.Floor); trusted {
 		here.tailOf(streamName{s.Metric, s.Labels}).note(s, now)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-
-	"github.com/quorvet/quorvet/internal/collector/feed"
 )
 
 // A record that is lost unread may have had a change of state. So the host forgets the states that it could have had,
@@ -45,7 +43,7 @@ func (c *Consumer) loseRecords(number int32, lossy *partition) {
 	lines := c.mayHaveStates(lossy)
 	lossy.deeper = past{}
 	for _, p := range c.partitions {
-		maps.DeleteFunc(p.waiting, func(name seriesName, _ []feed.Sample) bool { return lines[name.line] })
+		p.waiting.drop(lines)
 		for line, here := range p.Lines {
 			if lines[line] && p != lossy {
 				here.Floor = p.at.Offset

@@ -36,13 +36,13 @@ type partition struct {
 	hold     hold
 	busy     bool // a fetch is under way
 	// The backlog is what was passed over, and is still to be read. There is none if from >= to.
-	backlog    struct{ from, to int64 }
-	waiting    oldStates // of the present and the backlog
-	past       past
-	deeper     past           // see past_deeper.go
-	reading    *past          // the one of those two that has fetched last
-	generation int32          // of the duty that the past is read for
-	readFor    map[string]int // that duty's lines
+	backlog struct{ from, to int64 }
+	waiting oldStates // of the present and the backlog
+	past    past
+	deeper  past  // see past_deeper.go
+	reading *past // the one of those two that has fetched last
+	// finishedFor is the generation of the latest reading before the present one that reached the start.
+	finishedFor int32
 }
 
 func (p *partition) hasBacklog() bool { return p.backlog.from < p.backlog.to }
@@ -68,16 +68,16 @@ type carried struct {
 	// Tails is by a hash of each state's series.
 	Tails map[uint64]*tail `json:"tails,omitempty"`
 
-	line     *hearing
-	lastAt   time.Time
-	pastRead bool // to its start, by a reading that later lines have had to begin again
+	line    *hearing
+	keyedBy string // the line's node, if the past has had a state under its key
+	lastAt  time.Time
 }
 
 // carry notes that a partition has a line. The caller holds the lock.
 func (c *Consumer) carry(p *partition, line string, now time.Time) *carried {
 	here := p.Lines[line]
 	if here == nil {
-		here = &carried{line: hearingOf(c.lines, line), lastAt: now}
+		here = &carried{line: c.hearingOf(line), lastAt: now}
 		p.Lines[line] = here
 	}
 	return here
@@ -89,20 +89,24 @@ type hearing struct {
 	// Behind is not 0 if its newest sample was too old to test, or may have been jumped over. It says by how much.
 	Behind time.Duration `json:"behind,omitempty"`
 	// Sought says that a line is new, and that the past may yet have a state of it: see [Consumer.Sought].
-	Sought bool `json:"sought,omitempty"`
+	Sought bool    `json:"sought,omitempty"`
+	Found  finding `json:"found,omitempty"`
 	// SoughtFor is how long it has been blind for that.
 	SoughtFor time.Duration `json:"sought_for,omitempty"`
+	// MovedTo is the node that it has been given, if no state has come since. What other nodes once said of it no longer counts.
+	MovedTo string `json:"moved_to,omitempty"`
 
+	knownIn  int32    // the generation in which it was new, moved, or last had a state in the present
 	streams  []uint32 // its series' numbers in some edition of the streamTable
 	edition  uint32
 	misdated bool // it has had a sample that was farAhead, or the time has gone back
 }
 
-func hearingOf(hearings map[string]*hearing, name string) *hearing {
-	h := hearings[name]
+func (c *Consumer) hearingOf(name string) *hearing {
+	h := c.lines[name]
 	if h == nil {
-		h = &hearing{Sought: true}
-		hearings[name] = h
+		h = &hearing{Sought: true, knownIn: c.scope.generation}
+		c.lines[name] = h
 	}
 	return h
 }
@@ -124,7 +128,8 @@ func (c *Consumer) follow(number int32, from place) *partition {
 	p := c.partitions[number]
 	if p == nil {
 		p = &partition{Resume: from, at: from, foundAt: c.host.Now(), Lines: map[string]*carried{}}
-		p.waiting, p.past, p.watch = oldStates{}, pastBefore(from.Offset), timeWatch{p.foundAt}
+		p.waiting, p.watch = oldStates{}, timeWatch{p.foundAt}
+		p.past.beginBefore(from.Offset)
 		if l := c.layout.Load(); l != nil {
 			p.Among = len(l.leaders)
 		}

@@ -25,14 +25,17 @@ type past struct {
 	stretchBytes int
 	bytes        int
 	states       oldStates
-	// newcomers are the lines that have come since it began. It may have passed over their later states, so it tells nothing of them.
-	newcomers map[string]bool
+	generation   int32 // of the duty that it began with
 }
 
-func pastBefore(offset int64) past {
+// beginBefore begins the reading again, from an offset.
+func (p *past) beginBefore(offset int64) {
 	from := max(0, offset-firstStretch)
-	return past{from: from, at: from, to: offset, states: oldStates{}}
+	*p = past{from: from, at: from, to: offset, states: oldStates{}, generation: p.generation}
 }
+
+// tellsOf reports whether the reading has kept a line's states from its beginning.
+func (p *past) tellsOf(line string, s *scope) bool { return s.lines[line] <= p.generation }
 
 // stepBack begins the stretch before this one. Stretches grow until each takes a few fetches, since the last one reads past the end.
 func (p *past) stepBack() {
@@ -47,16 +50,16 @@ func (p *past) stepBack() {
 	p.at = p.from
 }
 
+// needsPast reports whether to read on beyond the free bytes.
+func (r *round) needsPast() bool { return r.duty.LacksStates || r.seeksOwnStates.Load() }
+
 // readPast takes one partition's past a step further, if nothing more pressing is left to read.
 func (r *round) readPast(ctx context.Context) error {
 	for number, p := range r.claimed {
-		r.mu.Lock()
-		p.followDuty(&r.duty)
-		r.mu.Unlock()
 		if r.more || p.past.to == 0 || p.hasBacklog() || len(p.waiting) > 0 || p.lateBy(&r.duty, r.host.Now()) > 0 {
 			continue
 		}
-		if p.past.bytes < freePast || r.duty.LacksStates && r.pastPace.AllowN(time.Now(), fetchBytes) {
+		if p.past.bytes < freePast || r.needsPast() && r.pastPace.AllowN(time.Now(), fetchBytes) {
 			return r.readStretch(ctx, number, p)
 		}
 	}
@@ -90,47 +93,16 @@ func (r *round) readStretch(ctx context.Context, number int32, p *partition) err
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		w.states.deliver(r.host, p, func(line string) bool { // Another partition may have lost records meanwhile.
-			return r.partitions[number] == p && p.Lines[line] != nil && p.Lines[line].Floor < w.to
+			here := p.Lines[line]
+			trusted := here != nil && here.Floor < w.to
+			due := r.partitions[number] == p && trusted && w.tellsOf(line, &r.scope)
+			if due {
+				r.noteFoundLocked(here, r.duty.NodeOf[line])
+			}
+			return due
 		})
 		w.stepBack()
 		p.settleDeeper()
 	}
 	return nil
-}
-
-// longestSought bounds the blindness of a line that shows life, while its state is sought. Many lines have none, and a busy topic's past takes days to read.
-const longestSought = time.Hour
-
-// Sought returns the lines that have had no state, while the past of one of their partitions is being read for one.
-// Their links may have been down since before the first record that has been read, so they may not be called healthy.
-// A line is sought only once: until the host has been given a state, or the past has been read. One that shows life is also let go once
-// its anchors say whether it has any state, or longestSought has passed. The reading goes on after that.
-// Any other sends just what a dead link would, and its earlier collectors may have left it before they found its state.
-func (c *Consumer) Sought() map[string]bool {
-	duty, sought := c.host.Duty(), map[string]bool{}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	unread := map[*hearing]bool{}
-	for _, p := range c.partitions {
-		for line, here := range p.Lines {
-			if duty.Inherited[line] && (duty.Alive[line] || !duty.LacksStates) {
-				here.line.Sought = false
-			}
-			if here.line.Sought {
-				unread[here.line] = unread[here.line] || p.past.to != 0 && !here.pastRead
-			}
-		}
-	}
-	now := time.Now()
-	elapsed := now.Sub(cmp.Or(c.soughtAt, now))
-	c.soughtAt = now
-	for line, h := range c.lines {
-		if left, carried := unread[h]; carried && !left || h.SoughtFor >= longestSought && duty.Alive[line] {
-			h.Sought = false
-		}
-		if h.Sought && unread[h] && duty.LacksStates {
-			sought[line], h.SoughtFor = true, h.SoughtFor+elapsed
-		}
-	}
-	return sought
 }

@@ -1,38 +1,34 @@
 package kafka
 
-// A new line's states may have been passed over, so the past is read afresh whenever the lines change. A deep past takes days,
+// A new line's states may have been passed over, so the past is read afresh whenever the scope widens. A deep past takes days,
 // and lines change daily. So the deepest reading also goes on, in turns with the fresh one, for the lines that it began with.
 
-// followDuty begins a fresh reading if the duty has changed. The caller holds the lock.
-func (p *partition) followDuty(duty *Duty) {
-	if p.generation != duty.Generation && p.generation != 0 && len(duty.OnChange) > 0 {
-		switch {
-		case duty.Generation != p.generation+1 || duty.Configured > p.generation: // A line may have left and come back, or other metrics may be states.
-			p.deeper = past{}
-		case p.deeper.to == 0:
-			p.deeper = p.past
-		}
-		p.past = pastBefore(p.at.Offset)
+// followScope begins a fresh reading if the scope has widened. All later records must be read for a duty of that generation, or a later one.
+// It does so even if no state is known to be sent on change, since the past may have the first. The caller holds the lock.
+func (p *partition) followScope(s *scope, generation int32) {
+	if p.past.generation == 0 { // Nothing has been read yet.
+		p.past.generation = generation
 	}
-	if p.generation != duty.Generation && p.deeper.to != 0 {
-		p.deeper.noteNewcomers(p.readFor, duty)
+	if p.past.generation >= min(s.widened, generation) {
+		return
 	}
-	p.generation, p.readFor = duty.Generation, duty.Lines
+	p.finishedFor = p.readFor()
+	switch {
+	case p.past.generation < s.renewed:
+		p.deeper = past{}
+	case p.deeper.to == 0:
+		p.deeper = p.past
+	}
+	p.past.generation = generation
+	p.past.beginBefore(p.at.Offset)
 }
 
-func (p *past) noteNewcomers(before map[string]int, duty *Duty) {
-	now := map[string]bool{}
-	for line := range duty.Lines {
-		if _, had := before[line]; !had || p.newcomers[line] {
-			now[line] = true
-		}
+// readFor returns the latest generation for whose lines the past has been read to its start, or 0.
+func (p *partition) readFor() int32 {
+	if p.past.to == 0 {
+		return p.past.generation
 	}
-	p.newcomers = now
-	for name := range p.states {
-		if now[name.line] || !duty.hasLine(name.line) {
-			delete(p.states, name)
-		}
-	}
+	return p.finishedFor
 }
 
 // takeTurn returns the reading that is to fetch next. A fresh one has its free bytes first.
@@ -49,9 +45,7 @@ func (p *partition) takeTurn() *past {
 func (p *partition) settleDeeper() {
 	finished := p.reading == &p.deeper && p.deeper.to == 0
 	if finished {
-		for line, here := range p.Lines {
-			here.pastRead = here.pastRead || !p.deeper.newcomers[line]
-		}
+		p.finishedFor = max(p.finishedFor, p.deeper.generation)
 	}
 	if finished || p.past.to <= p.deeper.from {
 		p.deeper = past{}

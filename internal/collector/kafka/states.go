@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -52,6 +53,10 @@ func (o oldStates) add(s feed.Sample, now time.Time) (added bool, displaced int)
 	return true, len(all) - len(kept)
 }
 
+func (o oldStates) drop(lines map[string]bool) {
+	maps.DeleteFunc(o, func(name seriesName, _ []feed.Sample) bool { return lines[name.line] })
+}
+
 // deliver gives the host the states of the lines for which a function holds. The earlier values only show whether a link has ever worked.
 func (o oldStates) deliver(host Host, p *partition, due func(line string) bool) {
 	for name, samples := range o {
@@ -60,7 +65,6 @@ func (o oldStates) deliver(host Host, p *partition, due func(line string) bool) 
 				samples[1+i].Freshness = stream.ReadBack
 			}
 			if here := p.Lines[name.line]; here != nil {
-				here.line.Sought = false
 				samples = here.tailOf(name.streamName).appendIfBackdated(samples)
 			}
 			host.Take(samples, false, new(feed.Receipt))
@@ -76,7 +80,7 @@ func (c *Consumer) deliverStates(p *partition, duty *Duty) (done bool) {
 	}
 	if p.lateBy(duty, c.host.Now()) == 0 && p.at.ReadAt.After(p.foundAt) {
 		p.waiting.deliver(c.host, p, func(line string) bool {
-			h := hearingOf(c.lines, line)
+			h := c.hearingOf(line)
 			return p.lineBehind(h, duty) == 0 && !h.awaitsTime(duty)
 		})
 	}

@@ -3,6 +3,7 @@ package kafka
 import (
 	"encoding/json"
 	"maps"
+	"slices"
 	"time"
 )
 
@@ -64,7 +65,8 @@ func (c *Consumer) Stats() Stats {
 
 // Version is the format of Saved. Version 1 does not say which lines have states in a partition, so any may.
 // Versions 1 and 2 also have the keys that were found in each partition, which are not needed. Before version 4, no line is sought.
-const Version = 4
+// Before version 5 there are no nodes, so no line counts as having moved.
+const Version = 5
 
 // Saved is where a consumer stopped.
 type Saved struct {
@@ -73,18 +75,24 @@ type Saved struct {
 	TopicID    [16]byte             `json:"topic_id"`
 	Partitions map[int32]*partition `json:"partitions"`
 	Lines      map[string]*hearing  `json:"lines"`
+	// Nodes are those whose records were picked. It is empty if all records were kept.
+	Nodes []string `json:"nodes,omitempty"`
 }
 
 // Save returns a Saved in JSON. The host has been given every sample that comes before its offsets.
 func (c *Consumer) Save() ([]byte, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return json.Marshal(Saved{Version, c.config.Topic, c.topicID, c.partitions, c.lines})
+	return json.Marshal(Saved{Version, c.config.Topic, c.topicID, c.partitions, c.lines, slices.Sorted(maps.Keys(c.scope.nodes))})
 }
 
 func (c *Consumer) restore(saved Saved) {
 	if c.topicID = saved.TopicID; saved.Topic != c.config.Topic {
 		c.topicID = [16]byte{15: 1} // Kafka gives no topic of ours this id, so the partitions count as lost.
+	}
+	c.scope.nodes = map[string]int32{}
+	for _, node := range saved.Nodes {
+		c.scope.nodes[node] = 0
 	}
 	maps.Copy(c.lines, saved.Lines)
 	maps.DeleteFunc(c.lines, func(_ string, h *hearing) bool { return h == nil })
@@ -98,7 +106,7 @@ func (c *Consumer) restore(saved Saved) {
 			if saved.Version == 1 || here == nil {
 				here = &carried{States: true, Among: was.Among}
 			}
-			here.line, here.lastAt, p.Lines[line] = hearingOf(c.lines, line), c.host.Now(), here
+			here.line, here.lastAt, p.Lines[line] = c.hearingOf(line), c.host.Now(), here
 		}
 		p.hearAll(c.host.Now())
 	}

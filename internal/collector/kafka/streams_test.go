@@ -19,7 +19,8 @@ func TestASeriesKeepsItsPaceWhileOthersArePruned(t *testing.T) {
 		row.note(arrivalOf(now, now, 0), 10*time.Second)
 		return row
 	}
-	gone, stays := hearingOf(lines, "gone"), hearingOf(lines, "stays")
+	gone, stays := new(hearing), new(hearing)
+	lines["gone"], lines["stays"] = gone, stays
 	for i := range 100 {
 		poll(fmt.Sprint("stopped", i), stays)
 		poll(fmt.Sprint("moved", i), gone)
