@@ -29,6 +29,10 @@ type batch struct {
 	symbols [][]byte // room for those of a remote write 2.0
 	totals  totals   // of OTLP's delta sums
 
+	// The salvager is nil unless it serves a stream.
+	salvager *salvager
+	garbled  []Garbled
+
 	transcoder transcoder
 }
 

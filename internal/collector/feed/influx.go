@@ -221,10 +221,16 @@ func (p *influxParser) decode(text []byte, above int, scanned []rowField) {
 // fieldKey finds what may be a field's key, wherever its point's quotes and spaces have gone wrong.
 var fieldKey = regexp.MustCompile(`[ ,]((?:\\[ ,=]|[^ ,=])+)=`)
 
+// fieldFollowsTags does not match if a stray space may have cut a tag short, so that the tags name the wrong series.
+var fieldFollowsTags = regexp.MustCompile(`^ *(?:\\.|[^ ])+ +(?:\\.|[^ ,=])+=`)
+
 var keyEscapes = strings.NewReplacer(`\ `, " ", `\,`, ",", `\=`, "=")
 
 // spoilFields names the series of the point that could not be read from some text, if its tags could be.
 func (p *influxParser) spoilFields(text []byte) {
+	if !p.point.tagged || !fieldFollowsTags.Match(text) {
+		p.noteGarbledRow(text)
+	}
 	if !p.point.tagged {
 		return
 	}

@@ -51,7 +51,7 @@ type RecordReader struct {
 
 // NewRecordReader needs a format that passes its Check.
 func NewRecordReader(format Format, naming Naming, sink Sink) *RecordReader {
-	r := &RecordReader{batch: batch{sink: sink, catalogue: catalogue{naming: naming}}}
+	r := &RecordReader{batch: batch{sink: sink, catalogue: catalogue{naming: naming}, salvager: newSalvager(naming)}}
 	r.parse = recordParsers[format](&r.batch)
 	return r
 }
@@ -60,9 +60,10 @@ func NewRecordReader(format Format, naming Naming, sink Sink) *RecordReader {
 // The error describes a malformed part, though the rest is still taken. Samples may wait until Flush.
 func (r *RecordReader) Read(record []byte, at time.Time) error {
 	b := &r.batch
-	b.undated, b.spent, b.sorted = at, 0, 0
+	b.undated, b.spent, b.sorted, b.garbled = at, 0, 0, nil
 	if err := r.parse(record); err != nil {
 		b.drop(Malformed, 1, err.Error)
+		b.garbled = append(b.garbled, Garbled{Lines: b.salvager.lines(record)})
 	}
 	bad := b.dropped[Malformed]
 	if bad.n == 0 {
@@ -71,6 +72,9 @@ func (r *RecordReader) Read(record []byte, at time.Time) error {
 	r.Flush()
 	return fmt.Errorf("%d malformed; the first: %s", bad.n, bad.first)
 }
+
+// Garbled returns the parts of the last record that were too malformed to give any series.
+func (r *RecordReader) Garbled() []Garbled { return r.batch.garbled }
 
 // SetOffset gives an offset to the samples that are read from now on.
 func (r *RecordReader) SetOffset(offset int64) { r.batch.offset = offset }

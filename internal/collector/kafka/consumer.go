@@ -19,6 +19,7 @@
 //   - scope.go notes since when each line's records have been kept. past.go reads back from there, and past_deeper.go keeps that going while lines change.
 //   - sought.go says which lines still wait for that.
 //   - states.go holds old states until the later records are read. If some cannot be, losses.go has the host forget the states.
+//     So does garbled.go, for a line with a record that is too malformed to tell.
 package kafka
 
 import (

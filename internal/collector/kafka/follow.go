@@ -338,6 +338,9 @@ func (r *round) take(number int32, p *partition, got chunk, within span) (next i
 		if err := reader.Read(one.value, one.time()); err != nil && within.part == thePresent {
 			r.countBad(number, one.offset, err)
 		}
+		if parts := reader.Garbled(); len(parts) > 0 {
+			r.filter.noteGarbled(parts, garbling{one.offset, r.duty.date(one.time(), r.host.Now())})
+		}
 	}, func(offset int64, err error) {
 		if offset < within.to {
 			reader.Flush()

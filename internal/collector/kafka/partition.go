@@ -69,7 +69,8 @@ type carried struct {
 	Tails map[uint64]*tail `json:"tails,omitempty"`
 
 	line    *hearing
-	keyedBy string // the line's node, if the past has had a state under its key
+	garbled *garbling // see garbled.go
+	keyedBy string    // the line's node, if the past has had a state under its key
 	lastAt  time.Time
 }
 

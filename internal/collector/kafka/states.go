@@ -65,7 +65,8 @@ func (o oldStates) deliver(host Host, p *partition, due func(line string) bool) 
 				samples[1+i].Freshness = stream.ReadBack
 			}
 			if here := p.Lines[name.line]; here != nil {
-				samples = here.tailOf(name.streamName).appendIfBackdated(samples)
+				t := here.tailOf(name.streamName)
+				samples = here.appendIfGarbled(t.appendIfBackdated(samples), t)
 			}
 			host.Take(samples, false, new(feed.Receipt))
 			delete(o, name)
