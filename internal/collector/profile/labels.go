@@ -8,8 +8,18 @@ import (
 )
 
 // Identifying returns the labels that identify a metric's series. Of the names in one entry, only the first that a series has counts.
+// The caller must not change them. It is asked for every new series, so it makes little garbage.
 func (c Config) Identifying(m Meaning) (entries [][]string) {
-	for _, entry := range slices.Concat(c.Labels, m.Labels, shipped().labels) {
+	if len(c.Labels)+len(m.Labels) == 0 {
+		return shippedEntries()
+	}
+	return slices.Concat(splitEntries(c.Labels), splitEntries(m.Labels), shippedEntries())
+}
+
+var shippedEntries = sync.OnceValue(func() [][]string { return splitEntries(shipped().labels) })
+
+func splitEntries(labels []string) (entries [][]string) {
+	for _, entry := range labels {
 		entries = append(entries, strings.Split(entry, "|"))
 	}
 	return entries

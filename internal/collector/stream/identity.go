@@ -30,12 +30,12 @@ func Identify(ls Labels, targeted bool, config profile.Config, m profile.Meaning
 	}
 	spelt := map[string]string{} // by the folded name
 	for name := range ls.All() {
-		spelt[profile.Fold(name)], targeted = name, targeted || profile.NamesTarget(name)
+		spelt[fold(name)], targeted = name, targeted || profile.NamesTarget(name)
 	}
 	var identifying, part, rest, poller []string
 	for _, entry := range config.Identifying(m) {
-		if at := slices.IndexFunc(entry, func(name string) bool { return spelt[foldDeclared(name)] != "" }); at >= 0 {
-			identifying = append(identifying, spelt[foldDeclared(entry[at])])
+		if at := slices.IndexFunc(entry, func(name string) bool { return spelt[fold(name)] != "" }); at >= 0 {
+			identifying = append(identifying, spelt[fold(entry[at])])
 		}
 	}
 	for name, value := range ls.All() {
@@ -57,15 +57,27 @@ func Identify(ls Labels, targeted bool, config profile.Config, m profile.Meaning
 	return id
 }
 
-// folded has the names that profiles and configs declare. To fold each for every new series took most of a large collector's start.
-var folded sync.Map
+// folded remembers the first names that it is asked for. A large collector makes little room for garbage, so to fold each for every new series took most of its start.
+var folded = struct {
+	sync.RWMutex
+	names map[string]string
+}{names: map[string]string{}}
 
-func foldDeclared(name string) string {
-	known, ok := folded.Load(name)
-	if !ok {
-		known, _ = folded.LoadOrStore(name, profile.Fold(name))
+func fold(name string) string {
+	const most = 4096
+	folded.RLock()
+	short, known := folded.names[name]
+	folded.RUnlock()
+	if known {
+		return short
 	}
-	return known.(string)
+	short = profile.Fold(name)
+	folded.Lock()
+	defer folded.Unlock()
+	if len(folded.names) < most {
+		folded.names[strings.Clone(name)] = strings.Clone(short)
+	}
+	return short
 }
 
 // Labels returns all but those of its poller.
