@@ -90,6 +90,7 @@ func (m *meter) takeOver() {
 			return m.Commit(command)
 		},
 	}}
+	m.pass.errands = &errands{yield: m.pass.yield, running: m.pass.fetches}
 	must.Do(m.pass.resume(m.ctx, m.Head()))
 }
 

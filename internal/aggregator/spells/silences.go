@@ -68,6 +68,9 @@ type timing struct {
 
 // appendTo adds the spans in which it was in force.
 func (t *timing) appendTo(spans []span) []span {
+	if t.every == 0 {
+		return append(spans, span{t.from.UnixMilli(), t.until.UnixMilli()}.within(t.within))
+	}
 	plain := incident.Silence{From: t.from, Until: t.until, Plan: incident.Plan{Every: t.every}}
 	for _, turn := range plain.Turns(time.UnixMilli(t.within.from), time.UnixMilli(t.within.to)) {
 		spans = append(spans, span{turn.From.UnixMilli(), turn.Until.UnixMilli()}.within(t.within))

@@ -45,7 +45,8 @@ func (t *Tracker) Heed(silences []Silence, now time.Time, inventory *topology.In
 	m, inForce := &t.muting, InForce(silences, now)
 	same := m.inForce != nil && inventory == m.inventory && slices.EqualFunc(inForce, m.inForce.silences, func(a, b Silence) bool { return a.ID == b.ID })
 	m.inForce, m.inventory = IndexSilences(inForce), inventory
-	m.begun, m.briefs, m.byEnd, m.ofSource = nil, nil, nil, nil
+	before := m.begun
+	m.begun, m.briefs = make([]Silence, 0, len(before)), nil
 	for _, s := range silences {
 		if s.UpTo > 0 {
 			m.briefs = append(m.briefs, s)
@@ -56,6 +57,9 @@ func (t *Tracker) Heed(silences []Silence, now time.Time, inventory *topology.In
 				m.begun = append(m.begun, turn)
 			}
 		}
+	}
+	if !slices.EqualFunc(m.begun, before, sameTurn) { // The end of a silence changes neither index.
+		m.byEnd, m.ofSource = nil, nil
 	}
 	if same {
 		return

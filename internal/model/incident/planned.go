@@ -214,6 +214,11 @@ func Steady(silences []Silence, at time.Time) (from, until time.Time) {
 	return from, until
 }
 
+// sameTurn reports whether two are one silence at the same time, neither prolonged nor lifted since.
+func sameTurn(a, b Silence) bool {
+	return a.ID == b.ID && SameLines(a, b) && a.From.Equal(b.From) && a.Until.Equal(b.Until) && (a.Lifted == nil) == (b.Lifted == nil)
+}
+
 // SameLines reports whether two silences hold the same lines.
 func SameLines(a, b Silence) bool {
 	return a.Place == b.Place && (a.ID == b.ID && a.Label == b.Label || !a.PicksLines() && !b.PicksLines())

@@ -222,11 +222,13 @@ func (f *finder) firstListing(line uint32, before int) int {
 }
 
 func (x *SilenceIndex) readLists() {
+	whole := make([]bool, x.Len()) // It holds all of its list. Most do, and this is far smaller than the silences.
 	for _, n := range x.byList.positions {
 		s := &x.silences[n]
+		whole[n] = s.Place == Place{} && s.Label.Name == ""
 		x.byList.chains.Add(uint32(n), s.Listed.All, func(earlier uint32) bool {
 			e := &x.silences[earlier]
-			return e.Place.Covers(s.Place) && (e.Label.Name == "" || e.Label == s.Label)
+			return whole[earlier] || e.Place.Covers(s.Place) && (e.Label.Name == "" || e.Label == s.Label)
 		})
 	}
 }

@@ -49,8 +49,14 @@ func (s *Store) SilenceRevision() uint64 { return s.published.Load().silences.re
 
 // SilencesSince returns the listed silences that had not lapsed before some time, by id. For a recent time it reads nothing from the disk.
 func (s *Store) SilencesSince(from time.Time) (silences []incident.Silence, _ error) {
-	since := from.UnixMicro()
-	for _, entry := range s.published.Load().silences.entries {
+	since, entries, count := from.UnixMicro(), s.published.Load().silences.entries, 0
+	for _, entry := range entries {
+		if entry.lapses >= since {
+			count++
+		}
+	}
+	silences = slices.Grow(silences, count)
+	for _, entry := range entries {
 		if entry.lapses < since {
 			continue
 		}
