@@ -52,22 +52,30 @@ func (s *server) incidents(c *call) (any, error) {
 		return nil, err
 	}
 	var done func()
-	q.Pause, done = s.longScan(c, limit)
+	q.Pause, done = s.longScan(c)
 	defer done()
+	var answer any
 	if worstFirst {
-		return s.pageWorstFirst(c, q, tracked)
+		answer, err = s.pageWorstFirst(c, q, tracked)
+	} else {
+		var found []incident.Incident
+		found, _, err = s.Store.Incidents(q)
+		answer = page(convert(found, publicIncident), limit, func(last client.Incident) int64 { return int64(last.ID) })
 	}
-	found, _, err := s.Store.Incidents(q)
-	return page(convert(found, publicIncident), limit, func(last client.Incident) int64 { return int64(last.ID) }), err
+	if err != nil {
+		return nil, err
+	}
+	return encodeAnswer(answer), nil // It is encoded within any turn, since that takes memory before it can ask for room.
 }
 
-// longScan returns the Pause of a query for so many incidents. One that reads far more than it answers takes its turn
-// and gives way to sets, so that readers cannot take the cores in a storm. Any ends with its caller. done must follow.
-func (s *server) longScan(c *call, limit int) (pause func() error, done func()) {
-	const freeRows = 2048
-	free, hasTurn := (limit+freeRows)/state.ScanRows, false
+// longScan returns the Pause of a query for incidents. One that reads many takes its turn and gives way to sets,
+// so that readers can take neither the cores nor the memory in a storm. Any ends with its caller. done must follow.
+func (s *server) longScan(c *call) (pause func() error, done func()) {
+	const freeRows = 512
+	free, hasTurn := freeRows/state.ScanRows-1, false
 	pause = func() error {
-		if free--; free >= 0 {
+		free--
+		if free >= 0 {
 			return c.Context().Err()
 		}
 		if !hasTurn {

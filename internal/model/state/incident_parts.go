@@ -170,7 +170,8 @@ func (t *Track) InParts(changes []incident.Change) iter.Seq2[Command, error] {
 			var err error
 			part.Upload, part.Index = upload, index
 			part.track, err = Encode(track)
-			if index++; !yield(part, err) {
+			index++
+			if !yield(part, err) {
 				return
 			}
 		}
