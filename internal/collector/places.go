@@ -152,6 +152,11 @@ func (c *Collector) listPlacesLocked(window int64, duty *wire.Duty, values []flo
 // witnessesLocked returns what the collector can say of repairs after the last report.
 func (c *Collector) witnessesLocked() map[string]*places.Witness {
 	witnesses := make(map[string]*places.Witness, len(c.lineTable.pools))
+	untested := new(places.Untested)
+	for _, wiring := range c.lineTable.assignment.Wiring {
+		port, node := wiring.Keys()
+		witnesses[wire.PlaceSubject(port)], witnesses[wire.PlaceSubject(node)] = untested, untested
+	}
 	for at, pool := range c.lineTable.pools {
 		var witness *places.Witness
 		if !slices.ContainsFunc(c.places.listed, func(p fdr.PlaceP) bool { return p.Key == pool.Key || p.Key == pool.Key.Dead() }) {
@@ -162,11 +167,10 @@ func (c *Collector) witnessesLocked() map[string]*places.Witness {
 	return witnesses
 }
 
-// repairOfLocked answers a question with a wire.RepairSubject. A place with too few lines here to be tested must not keep a ticket open.
+// repairOfLocked answers a question with a wire.RepairSubject. It vouches for no place that its last report did not know, such as one just renamed.
 func (r *reasons) repairOfLocked(place string, onset int64) []wire.Reason {
-	witness, tested := r.witnesses[place]
-	untested := r.witnesses != nil && !tested
-	if untested || witness != nil && (onset == wire.Now || witness.Vouches(onset)) {
+	witness := r.witnesses[place]
+	if witness != nil && (onset == wire.Now || witness.Vouches(onset)) {
 		return []wire.Reason{{Metric: wire.Repaired}}
 	}
 	return nil

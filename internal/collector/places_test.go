@@ -117,3 +117,20 @@ func TestADeadPortsReasonIsItsSilenceAndNotItsEarlierLoss(t *testing.T) {
 		}
 	})
 }
+
+// The leader asks under a port's new name as soon as it has one, which may be before the collector does.
+func TestACollectorVouchesForNoPlaceThatItDoesNotKnow(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		a := assignment(0, names(0, 16))
+		a.Wiring = wire.WiringOf(16, func(line int) (region, node, port string) { return "", "olt", []string{"large", "tiny"}[line/14] })
+		b := newBenchFor(t, "", a, detect.Low)
+		b.poll(40 * window)
+		for port, want := range map[string]bool{"large": true, "tiny": true, "renamed": false} {
+			answer := b.reasons.find(b.schedule().At(b.now()), wire.RepairSubject+wire.PlaceSubject(fdr.KeyOf("", "olt", port)))
+			if vouches := len(answer) > 0; vouches != want {
+				t.Errorf("asked about the repair of %s, it answers %v", port, answer)
+			}
+		}
+	})
+}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -54,42 +53,44 @@ func NewGauges(window time.Duration) *Gauges {
 	return &Gauges{window: window, gauges: map[string]*gauge{}}
 }
 
-// SetPools replaces the lines and their pools. A line that stays in its pool keeps its levels.
+// SetPools replaces the lines and their pools. A pool goes on from its forerunner. A line keeps its levels only under the
+// same name, since it may really have been moved to another port.
 func (g *Gauges) SetPools(lines []string, pools []Pool) {
-	type member struct {
-		line string
-		pool fdr.PlaceKey
-	}
-	earlier := g.Save()
-	oldLines, oldPools := map[member]int{}, map[fdr.PlaceKey]int{}
-	for i := 0; i < len(g.pools) && len(g.gauges) > 0; i++ {
-		oldPools[g.pools[i].Key] = i
-		for _, line := range g.pools[i].Lines {
-			oldLines[member{g.lines[line], g.pools[i].Key}] = line
+	earlier, oldPools, oldPoolOf := g.Save(), g.pools, g.poolOf
+	oldLines := map[string]int{}
+	for i := 0; i < len(oldPools) && len(g.gauges) > 0; i++ {
+		for _, line := range oldPools[i].Lines {
+			oldLines[g.lines[line]] = line
 		}
 	}
-	g.lines, g.pools, g.poolOf = lines, pools, make([]int32, len(lines))
-	for line := range g.poolOf {
-		g.poolOf[line] = -1
+	g.lines, g.pools, g.poolOf = lines, pools, slices.Repeat([]int32{-1}, len(lines))
+	oldGauges := g.gauges
+	g.gauges = make(map[string]*gauge, len(oldGauges))
+	for name, was := range oldGauges {
+		g.gauges[name] = g.newGauge(was.worse)
 	}
 	for i, pool := range pools {
+		brought := map[int32]int{}
 		for _, line := range pool.Lines {
 			g.poolOf[line] = int32(i)
-		}
-	}
-	for name, was := range g.gauges {
-		moved := g.newGauge(was.worse)
-		for i, pool := range pools {
-			if at, stays := oldPools[pool.Key]; stays {
-				moved.trends[i] = was.trends[at]
+			from, known := oldLines[lines[line]]
+			if !known {
+				continue
 			}
-			for _, line := range pool.Lines {
-				if at, stays := oldLines[member{lines[line], pool.Key}]; stays {
-					moved.levels[line] = was.levels[at]
+			brought[oldPoolOf[from]]++
+			if oldPools[oldPoolOf[from]].Key == pool.Key {
+				for name, was := range oldGauges {
+					g.gauges[name].levels[line] = was.levels[from]
 				}
 			}
 		}
-		g.gauges[name] = moved
+		from, has := forerunner(pool, oldPools, brought)
+		if !has {
+			continue
+		}
+		for name, was := range oldGauges {
+			g.gauges[name].trends[i] = was.trends[from]
+		}
 	}
 	g.followLines(earlier)
 }

@@ -4,6 +4,21 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 )
 
+// forerunner returns the earlier pool from which one goes on, given how many lines each has brought to it.
+// What was seen of a pool is true of its lines, whatever their place is called now. So that is the pool
+// that had most of this one's lines, or else its namesake, if most of that is still here.
+func forerunner(pool Pool, earlier []Pool, brought map[int32]int) (from int32, has bool) {
+	for at, lines := range brought {
+		if 2*lines > len(pool.Lines) {
+			return at, true
+		}
+		if earlier[at].Key == pool.Key && 2*lines > len(earlier[at].Lines) {
+			from, has = at, true
+		}
+	}
+	return from, has
+}
+
 // followLines settles which of the present pools have the falls that earlier ones had.
 //
 // A fall belongs to its lines, and not to its pool's name. A step shows only as it happens, so a port that was renamed would

@@ -1,6 +1,7 @@
 package places
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -43,6 +44,26 @@ func TestAFallFollowsItsLinesThroughAnEdit(t *testing.T) {
 			}
 			if p.poll(2, 0); len(p.fallen()) > 0 {
 				t.Errorf("%s, restarts %v: %v are worse after the repair", name, restarts, p.fallen())
+			}
+		}
+	}
+}
+
+// The collector has always watched the well lines, and first met the dim ones after their fall. Their ports are then renamed at random.
+func TestOnlyAWatchOverAPortsOwnLinesVouchesForIt(t *testing.T) {
+	dim, well := sixteen[:8], sixteen[8:]
+	for seed := range uint64(20) {
+		p, random := newPort().only(len(dim), 0), rand.New(rand.NewPCG(seed, 78))
+		p.SetPools(p.lines, []Pool{{Key: 2, Lines: well}})
+		p.poll(60, -1)
+		onset := p.window
+		p.SetPools(p.lines, []Pool{{Key: 1, Lines: dim}, {Key: 2, Lines: well}})
+		for range 8 {
+			p.poll(random.IntN(3)*15, -1)
+			keys := random.Perm(3)
+			p.SetPools(p.lines, []Pool{{Key: fdr.PlaceKey(keys[0] + 1), Lines: dim}, {Key: fdr.PlaceKey(keys[1] + 1), Lines: well}})
+			if p.Witness(0).Vouches(onset) || !p.Witness(1).Vouches(onset) {
+				t.Fatalf("seed %d: the dim port has %+v and the well one %+v, after a fall in window %d", seed, p.Witness(0), p.Witness(1), onset)
 			}
 		}
 	}

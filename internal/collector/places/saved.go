@@ -42,7 +42,7 @@ func (g *Gauges) Save() Saved {
 	saved := Saved{Version: SavedVersion}
 	for name, m := range g.gauges {
 		for i, t := range m.trends {
-			if t.polls == 0 {
+			if t.polls == 0 && t.fall.size == 0 {
 				continue
 			}
 			one := SavedTrend{Metric: name, Worse: m.worse, Key: g.pools[i].Key, Square: float32(t.square), Polls: int(t.polls), Warmed: t.warmed, Cleared: t.cleared}
