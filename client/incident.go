@@ -15,7 +15,7 @@ type Incident struct {
 	Title string `json:"title"`
 	// Kind is what opened it: "fault", "blind", "power", "degraded" or "outage".
 	Kind string `json:"kind"`
-	// Cause is "power" or "signal", if its lines' equipment said why they went down.
+	// Cause is "power", "signal" or "hangup", if its lines' equipment said why they went down.
 	Cause string `json:"cause,omitempty"`
 	// PagedFor is the label for which the policy made it critical, as NAME=VALUE. Labels are the policy's alert_labels that it has.
 	PagedFor string            `json:"paged_for,omitempty"`

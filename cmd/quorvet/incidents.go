@@ -15,7 +15,7 @@ type incidentsCommand struct {
 	Cluster  clusterFlags `embed:""`
 	State    []string     `default:"live" enum:"live,open,recovering,resolved,merged,all" help:"Which to list: ${enum}."`
 	Kind     string       `default:"" enum:",fault,blind,power,degraded,outage" placeholder:"KIND" help:"Only fault, blind, power, degraded or outage incidents."`
-	Cause    string       `default:"" enum:",power,signal" placeholder:"CAUSE" help:"Only those whose lines have lost their power, or their signal."`
+	Cause    string       `default:"" enum:",power,signal,hangup" placeholder:"CAUSE" help:"Only those whose lines have lost their power or their signal, or have hung up."`
 	Severity string       `default:"" enum:",warning,critical" placeholder:"SEVERITY" help:"Only warning or critical ones."`
 	Search   string       `placeholder:"TEXT" help:"An id, or part of a title, metric, note or operator's name, or of the name, place, address or labels of a line."`
 	Line     string       `placeholder:"NAME" help:"Only those that have ever affected this line."`

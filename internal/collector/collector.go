@@ -131,6 +131,7 @@ func New(config Config) (*Collector, error) {
 		lagWarning:   rate.Sometimes{Interval: explainEvery},
 	}
 	c.detector.WatchStates(c.noteState)
+	c.detector.WatchDowntimes(c.stateLog.addDowntime)
 	c.places.gauges = places.NewGauges(config.Window)
 	c.detector.WatchGauges(c.places.gauges.Take)
 	c.earlyStates = c.stateLog.early()

@@ -20,6 +20,7 @@ func (c *Collector) report(window int64) {
 		runtime.Gosched() // With one thread, the report would wait for what follows.
 		c.keepReasons()
 	}
+	c.stateLog.keepSoon()
 	c.sampleLog.drop(window)
 }
 

@@ -58,6 +58,9 @@ func (l *stateLog) changes(yield func(*detect.StateChange) bool) {
 		if _, _, held := readEarlyRow(row); held {
 			continue
 		}
+		if _, _, isDowntime := readDowntimeRow(row); isDowntime {
+			continue
+		}
 		c := new(detect.StateChange)
 		_, text, _ := bytes.Cut(row, []byte(" "))
 		_, err := fmt.Sscanf(string(text), changeRow, &c.Line, &c.Metric, &c.OfLabels, &c.Labels, &c.Targeted, &c.Revised, &c.Time, &c.Value)
@@ -115,6 +118,21 @@ func (l *stateLog) keep() error {
 	}
 }
 
+// keepSoon is keep for rows that no sender waits for. It leaves them to a write that is under way, or to the next.
+func (l *stateLog) keepSoon() {
+	l.mu.Lock()
+	done := l.kept == len(l.rows)
+	l.mu.Unlock()
+	if done {
+		return
+	}
+	select {
+	case l.turn <- struct{}{}:
+		go func() { _ = l.flush(); <-l.turn }() // A failure is met again by the next write or save, which report it.
+	default:
+	}
+}
+
 // trim drops the first rows, which the baselines on the disk now reflect.
 func (l *stateLog) trim(rows int) error {
 	if rows == 0 {
@@ -160,6 +178,7 @@ func (c *Collector) noteState(change *detect.StateChange) {
 
 // restoreStates gives the test what the last run confirmed after its last save. The caller holds the lock.
 func (c *Collector) restoreStates() {
+	c.restoreDowntimesLocked()
 	for change := range c.stateLog.changes {
 		if change == nil {
 			c.logger.Error("a change of state may have been lost, so lines are blind until their states are sent again", "file", c.disk.path(statesFile))

@@ -27,6 +27,8 @@ type reasons struct {
 	answered map[string]int
 	// off has those that were off in the last window.
 	off map[string]bool
+	// hungUp has those of them that were off only because their modems ended their sessions.
+	hungUp map[string]bool
 	// awaited has those that had no verdict in it, and may turn out to be off at their next poll.
 	awaited   map[string]bool
 	offSpells offSpells
@@ -40,6 +42,8 @@ type reasons struct {
 }
 
 var noPower = []wire.Reason{{Metric: wire.NoPower, Cause: wire.PowerLost}}
+
+var hungUp = []wire.Reason{{Metric: wire.SessionEnded, Cause: wire.PowerLost}}
 
 var causeAwaited = []wire.Reason{{Metric: wire.NoVerdict, Cause: wire.CauseAwaited}}
 
@@ -74,6 +78,9 @@ func (r *reasons) find(window int64, line string) []wire.Reason {
 		return []wire.Reason{{Metric: wire.Paused}}
 	}
 	found, _ := r.recent.Find(window, line)
+	if len(found) == 0 && r.hungUp[line] {
+		return hungUp
+	}
 	if len(found) == 0 && r.off[line] {
 		return noPower
 	}
@@ -90,11 +97,14 @@ func (c *Collector) keepReasons() {
 	r := &c.readings[len(c.readings)-1]
 	found := slices.Grow(c.placeReasonsLocked(), len(r.notable))
 	witnesses := c.witnessesLocked()
-	paused, awaited := map[string]bool{}, map[string]bool{}
+	paused, awaited, hungUp := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, v := range r.notable {
 		if math.IsNaN(v.p) {
 			if !r.off[r.lineTable.lines[v.line]] && c.detector.Paused(v.line) {
 				paused[r.lineTable.lines[v.line]] = true
+			}
+			if r.off[r.lineTable.lines[v.line]] && c.detector.HungUp(v.line) {
+				hungUp[r.lineTable.lines[v.line]] = true
 			}
 			if c.detector.Cause(v.line) == wire.CauseAwaited {
 				awaited[r.lineTable.lines[v.line]] = true
@@ -115,7 +125,7 @@ func (c *Collector) keepReasons() {
 	c.noteOffLocked(r)
 	c.notePollsLocked(r)
 	c.reasons.witnesses = witnesses
-	c.reasons.paused, c.reasons.off, c.reasons.awaited = paused, r.off, awaited
+	c.reasons.paused, c.reasons.off, c.reasons.hungUp, c.reasons.awaited = paused, r.off, hungUp, awaited
 	c.reasons.recent.Add(r.window, found, max(256<<10, reasonBytes*len(r.lineTable.lines)))
 }
 

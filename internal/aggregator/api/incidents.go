@@ -21,7 +21,7 @@ func (s *server) incidents(c *call) (any, error) {
 	q := state.IncidentQuery{
 		States:   c.states(),
 		Kind:     choice(c, "kind", c.query.Get("kind"), incident.Fault, incident.Blind, incident.Power, incident.Degraded, incident.Outage),
-		Cause:    choice(c, "cause", c.query.Get("cause"), wire.PowerLost, wire.SignalLost),
+		Cause:    choice(c, "cause", c.query.Get("cause"), wire.PowerLost, wire.SignalLost, wire.HungUp),
 		Severity: choice(c, "severity", c.query.Get("severity"), incident.Warning, incident.Critical),
 		Touches:  incident.Place{Region: c.query.Get("region"), Node: c.query.Get("node"), Port: c.query.Get("port")},
 		Search:   strings.TrimSpace(c.query.Get("search")),

@@ -311,7 +311,7 @@ paths:
       parameters:
         - {name: state, in: query, schema: {type: string}, description: "A list, with commas, of live, open, recovering, resolved and merged. By default, all."}
         - {name: kind, in: query, schema: {type: string, enum: [fault, blind, power, degraded, outage]}, description: "What opened it."}
-        - {name: cause, in: query, schema: {type: string, enum: [power, signal]}, description: "What its lines have lost."}
+        - {name: cause, in: query, schema: {type: string, enum: [power, signal, hangup]}, description: "What its lines have lost."}
         - {name: severity, in: query, schema: {type: string, enum: [warning, critical]}, description: "Its severity."}
         - {name: search, in: query, schema: {type: string}, description: "An id, a line's whole name, or else part of a title, metric, note or operator's name, or of the name, place, address or labels of a line that it has affected."}
         - {name: region, in: query, schema: {type: string}, description: "The region of a line that it has affected, or - for none."}
@@ -1251,7 +1251,7 @@ components:
         kind: {type: string, enum: [fault, blind, power, degraded, outage]}
         paged_for: {type: string, description: "The label for which the policy made it critical, as NAME=VALUE."}
         labels: {type: object, additionalProperties: {type: string}, description: "Those of the policy's alert_labels that it has."}
-        cause: {type: string, enum: [power, signal], description: "What its lines had lost as it opened, if their equipment said so."}
+        cause: {type: string, enum: [power, signal, hangup], description: "What its lines had lost as it opened, if their equipment said so."}
         state: {type: string, enum: [open, recovering, resolved, merged]}
         severity: {type: string, enum: [warning, critical]}
         level: {type: string, enum: [line, port, node, region, network]}

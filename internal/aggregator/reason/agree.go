@@ -49,17 +49,23 @@ func middle(reasons []wire.Reason, majority int) (_ wire.Reason, sound bool) {
 // That may delay only the news of a blind line.
 func agreeOnCause(answers Answers, majority int) wire.Cause {
 	var first []wire.Reason
-	off := 0
+	off, hungUp := 0, 0
 	for _, reasons := range answers {
 		if len(reasons) == 0 {
 			continue
 		}
 		reason := reasons[0]
+		if reason.Metric == wire.SessionEnded {
+			hungUp++
+		}
 		if reason.Cause == wire.PowerLost {
 			reason.Cause = wire.CauseAwaited
 			off++
 		}
 		first = append(first, reason)
+	}
+	if hungUp >= majority {
+		return wire.HungUp
 	}
 	cause := commonCause(first, majority)
 	if cause == "" && 3*off >= 2*majority-1 {

@@ -12,12 +12,13 @@
 //   - series: which series a sample is of. series_intake.go finds it, in the index of series_index.go, and series_plain.go spares most samples that. The others follow labels that change.
 //   - read: what it reads. read_state.go takes a state from a word or a label, and read_sentinel.go knows the values that are no readings.
 //     read_buffer.go holds a sample until its window closes, and read_counter.go turns totals into rates. One that cannot be tested leaves a mark: see read_dropped.go.
+//   - down: whether its line is down, and why. down.go follows that, and down_holes.go keeps the samples of that time from the test.
 //   - weigh: the test of one series in one window, which weigh.go runs, and weigh_run.go for a whole metric. weigh_limit.go compares it with its limit, and weigh_departure.go with its baseline.
 //     weigh_count.go weighs how many samples are outside a bound, weigh_size.go how far, and weigh_rate.go and weigh_lasting.go errors that are too few for either.
 //   - learn: what a healthy window teaches. learn_baseline.go follows a level, and learn_drift.go keeps it from following a decay. learn_cycle.go tells that from a daily cycle.
 //     learn_common.go pools a metric's noise, which only ever loosens the law. learn_recovery.go follows a fault to its end, and has the rules for changing a baseline.
 //   - doze: a calm series skips the last two stages in most windows. doze_band.go draws the band within which it may, and doze.go follows it meanwhile.
-//   - verdict: verdict.go joins a line's series, and verdict_reason.go says why one is blind. verdict_causes.go finds the lines that are off.
+//   - verdict: verdict.go joins a line's series, and verdict_reason.go says why one is blind.
 //     verdict_forecast.go runs a window, ahead of its close if need be, and verdict_rest.go spares the lines that had no sample.
 //   - store: store_table.go keeps the series small, and store_save.go saves them.
 //
@@ -101,7 +102,8 @@ type Detector struct {
 	// relabelled has each series' key before and after a change of config.
 	relabelled map[[2]anchor.Key]bool
 
-	downtimes []*downtime // by line, as far as any has one: see verdict_causes.go
+	downtimes      []*downtime // by line, as far as any has one: see down.go
+	watchDowntimes func(line string, record []byte)
 
 	verdicts verdicts
 	forecast forecast
@@ -257,5 +259,10 @@ func (d *Detector) Clone() *Detector {
 		clone.ids[m.name] = MetricID(id)
 	}
 	clone.reindex()
+	for line, o := range d.downtimes {
+		if o != nil {
+			clone.editDowntime(line).copyFrom(o)
+		}
+	}
 	return clone
 }

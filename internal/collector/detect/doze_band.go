@@ -58,7 +58,7 @@ func (s *series) drowsy(m *metric, at *moment) bool {
 		return false
 	case b.Lasting.Evidence >= signEvidence, b.Lasting.Often >= signEvidence, b.Lasting.Broken > 0:
 		return false
-	case s.numberedAt > s.Reader.LastTime, s.late.end != 0, s.past.after != 0, s.rows.at != 0:
+	case s.numberedAt > s.Reader.LastTime, s.late.end != 0, s.Passed, s.rows.at != 0:
 		return false
 	}
 	return s.Reader.even(m, at)

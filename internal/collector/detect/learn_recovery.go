@@ -312,5 +312,5 @@ func (s *series) forgetBaseline() {
 
 // forget drops all that the series has learnt.
 func (s *series) forget() {
-	*s = series{Selector: s.Selector, Reader: s.Reader, Until: s.Until, Paced: s.Paced, Answered: s.Answered}
+	*s = series{Selector: s.Selector, Reader: s.Reader, Until: s.Until, Paced: s.Paced, Answered: s.Answered, Passed: s.Passed, PassedValue: s.PassedValue}
 }

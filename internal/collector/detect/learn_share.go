@@ -178,7 +178,7 @@ func (s *series) keepLimit(m *metric, was *series) {
 // warming reports whether more samples like its last will give a series its first verdict against a baseline.
 func (s *series) warming(m *metric) bool {
 	r, age := &s.Reader, s.Baseline.Age
-	useless := s.lifeless(m) || s.Skipped > mostSkipped || s.Reach == unreached
+	useless := s.lifeless(m) || s.Passed || s.Skipped > mostSkipped || s.Reach == unreached
 	return len(m.sides) > 0 && r.LastTime != 0 && !useless && (age < WarmUp || s.P == 0 && (age == WarmUp || s.Inherited))
 }
 

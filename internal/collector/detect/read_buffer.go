@@ -268,7 +268,7 @@ func (b *buffer) move(metric MetricID, moved []int) {
 // scratch is memory that every series reuses.
 type scratch struct {
 	first, next, newest     []uint32
-	grouped                 []sample
+	grouped, passed         []sample
 	values, sorted, badness []float64
 	thinned                 []float64
 	follows                 []bool
@@ -279,6 +279,7 @@ type scratch struct {
 	teachings               []teaching
 	wager                   wager // the last that was needed
 	series, standIn         series
+	down                    downScratch
 }
 
 // chain links each slot's samples, in the order of their arrival. A link is a sample's place plus 1, or 0 at the end.

@@ -193,7 +193,9 @@ func (d *Detector) RestoreState(line int, change StateChange) {
 	if o.Source.Newest == change.Sample || math.IsNaN(change.Value) {
 		result = Ignored
 	}
-	if m.config.OnChange {
+	if m.config.Measures == profile.Cause {
+		d.hearBetweenWindows(st.ref, change.Sample)
+	} else if m.config.OnChange {
 		d.changeState(st, change.Sample, Sample{Freshness: stream.Stale}, result)
 	}
 }

@@ -19,6 +19,7 @@ func (d *Detector) Open(window int64, lag time.Duration) {
 		clear(d.marks)
 	}
 	b.closed, b.latest, b.behind = window-1, nil, (int64(lag)+b.length-1)/b.length
+	d.forgetFutureDowntimes()
 	for _, m := range d.metrics {
 		for slot := range m.bindings {
 			if o := &m.bindings[slot]; setBack && o.onChange(m) && d.inFuture(o.Source.Newest.Time) {

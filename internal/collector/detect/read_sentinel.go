@@ -3,6 +3,8 @@ package detect
 import (
 	"math"
 	"slices"
+
+	"github.com/quorvet/quorvet/internal/collector/profile"
 )
 
 // Some values are no measurements: they are what a device sends when it has no reading, or no light.
@@ -16,13 +18,20 @@ func noReading(v float64) bool {
 // reading returns the value to test for a sample, if there is one. A signal with no reading is a fault, but a delay with none is a lost probe's.
 func (m *metric) reading(v float64) (_ float64, counts bool) {
 	switch codes := m.config.NoReading; {
-	case codes == nil:
+	case codes == nil, m.config.Measures == profile.Cause:
+	case m.isState():
+		return v, !m.failedQuery(v)
 	case slices.Contains(codes, v):
 		return math.MaxInt32, m.quantity != delay
 	case len(codes) == 0 && noReading(v) && m.config.Kind == Gauge && m.role == noRole: // Every value is a reading, and its neighbour serves as well.
 		return v - 1, true
 	}
 	return v, true
+}
+
+// failedQuery reports whether a state's code says that its device could not tell. That is as if the poll had been lost.
+func (m *metric) failedQuery(code float64) bool {
+	return m.isState() && slices.Contains(m.config.NoReading, code)
 }
 
 // noLight is the least power that an optical module can report, in dBm.

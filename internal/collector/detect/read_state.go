@@ -30,9 +30,9 @@ func (d *Detector) readWord(st *Stream, word string) (code float64, isState bool
 	return d.codeOf(st.Metric, meaning, word)
 }
 
-// noteWord takes a state's text, which may also be a number, or have one in brackets.
+// noteWord takes a state's text, which may also be a number.
 func (m *metric) noteWord(text string) {
-	m.worded = m.worded || strings.ContainsFunc(text, unicode.IsLetter) && !strings.HasSuffix(text, ")")
+	m.worded = m.worded || strings.ContainsFunc(text, unicode.IsLetter)
 }
 
 // CodeOf returns the value that a word stands for in a metric, if that is a state.
@@ -60,12 +60,13 @@ func (m *metric) codeGivesCause(value float64) bool {
 type stateLabel struct {
 	code    float64
 	healthy bool
+	unknown bool // it says that the device could not tell
 }
 
 func newStateLabel(m *metric, word string) *stateLabel {
 	m.noteWord(word)
 	code, _ := m.config.CodeOf(word)
-	return &stateLabel{code, m.role == linkState && m.failure(code) == 0}
+	return &stateLabel{code, m.role == linkState && m.failure(code) == 0, m.failedQuery(code)}
 }
 
 // read returns the code that a sample under the label stands for, if it stands for any.
@@ -74,9 +75,17 @@ func (l *stateLabel) read(m *metric, o *binding, s stream.Sample) (code float64,
 	case zero && l.healthy: // Another word may be healthy too, and then the one that is 1 tells.
 		return profile.Unhealthy, len(m.config.Healthy) == 1 && o.editRare().Form.Counts(s.Time, o.Source.Newest.Time, false)
 	case zero || s.Value == 1:
-		return l.code, o.editRare().Form.Counts(s.Time, o.Source.Newest.Time, zero)
+		return l.code, o.editRare().Form.Counts(s.Time, o.Source.Newest.Time, zero) && !l.unknown
 	}
 	return s.Value, true
+}
+
+// saysUnknown reports whether a sample that has been read, and does not count, says that its device could not tell its state.
+func (st *Stream) saysUnknown(m *metric, code float64) bool {
+	if st.InLabel() {
+		return st.odd.state.unknown
+	}
+	return m.failedQuery(code)
 }
 
 // carriedStates returns a stream for each of another's labels that is a state, as in ifInErrors{ifOperStatus="down"}.

@@ -47,7 +47,6 @@ func (s *series) step(m *metric, samples []sample, at *moment, buffers *scratch)
 	for len(samples) > 0 && at.timeOf(samples[0]) < s.numberedAt>>at.shift<<at.shift {
 		samples = samples[1:]
 	}
-	s.past = s.outageAmong(m, samples, at)
 	old := 0
 	for old < len(samples) && r.LastTime != 0 && at.timeOf(samples[old]) <= r.LastTime {
 		old++

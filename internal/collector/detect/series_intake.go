@@ -178,10 +178,11 @@ func (d *Detector) admit(line int, st *Stream, one stream.Sample, s Sample, refu
 	} else if refusal != Taken {
 		return refusal
 	}
-	if (s.Freshness != stream.Fresh || d.pastMaxAge(m, one.Time)) && !m.config.OnChange {
+	if (s.Freshness != stream.Fresh || d.pastMaxAge(m, one.Time)) && !m.config.OnChange && m.config.Measures != profile.Cause {
 		if _, own, _ := d.view(st.ref); own.Reach == untried && (st.odd == nil || st.odd.state == nil) {
 			d.noteWorked(st.ref, one)
 		}
+		d.noteLateLife(st.ref, one)
 		return Late
 	}
 	if st.Sum != nil {
@@ -195,8 +196,12 @@ func (d *Detector) admit(line int, st *Stream, one stream.Sample, s Sample, refu
 		one.Time += int64(time.Millisecond)
 	}
 	switch {
+	case !counts && m.config.OnChange && st.saysUnknown(m, one.Value) && o.Source.Newest.Time != 0: // Its last value no longer holds.
+		return d.takeState(line, st, stream.Sample{Time: one.Time, Value: math.NaN()}, s, Ignored)
 	case !counts:
 		return Ignored
+	case m.config.Measures == profile.Cause:
+		return d.takeCause(line, st, one, s)
 	case m.config.OnChange:
 		return d.takeState(line, st, one, s, Taken)
 	}
@@ -241,6 +246,7 @@ func (d *Detector) feed(r ref, s stream.Sample) Outcome {
 	result := d.buffer.add(uint32(r.slot), MetricID(r.metric), s.Time, s.Value)
 	if result == Late {
 		result = d.feedAged(r, s)
+		d.noteLateLife(r, s)
 	}
 	o, taken := &m.bindings[r.slot], result == Taken || result == Delayed
 	if taken && o.mayBeDoubled(m, s) {

@@ -3,6 +3,7 @@ package detect
 import (
 	"math"
 
+	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
@@ -12,7 +13,7 @@ import (
 
 // takesPlain reports whether a metric's samples are tested as they come.
 func (m *metric) takesPlain() bool {
-	rewritten := m.config.NoReading != nil || m.openScale || m.total >= 0
+	rewritten := m.config.NoReading != nil || m.openScale || m.total >= 0 || m.config.Measures == profile.Cause
 	return !rewritten && !m.config.OnChange && m.config.MaxAge == 0
 }
 

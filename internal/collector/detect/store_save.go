@@ -25,10 +25,10 @@ import (
 // whole value, so batches keep a save from needing memory in proportion to the lines.
 // From version 7 on, the stream is deflated. From version 8 on, it has what a change of config needs: see learn_reconfigure.go.
 // Versions 9 and 10 only add fields, which start from zero. Version 10 may have waiting samples that are over MaxDelay old.
-// From version 11 on, series are in columns: see store_columns.go.
+// From version 11 on, series are in columns: see store_columns.go. Version 12 adds the lines' downtimes.
 const (
 	saveMagic   = "QVBASE"
-	saveVersion = 11
+	saveVersion = 12
 	saveBatch   = 128
 )
 
@@ -47,6 +47,7 @@ type heading struct {
 
 	Relabelled map[[2]anchor.Key]bool
 	Marks      map[string][]mark
+	Downtimes  map[int]downtime
 
 	waiting []savedSamples // from the end of the stream
 }
@@ -98,7 +99,7 @@ func (d *Detector) save(w io.Writer, waiting bool) error {
 }
 
 func (d *Detector) encode(encoder *gob.Encoder, waiting bool) error {
-	h := heading{Window: time.Duration(d.buffer.length), Lines: d.lines, Fields: savedFields(), Relabelled: d.relabelled, Marks: d.marks}
+	h := heading{Window: time.Duration(d.buffer.length), Lines: d.lines, Fields: savedFields(), Relabelled: d.relabelled, Marks: d.marks, Downtimes: d.savedDowntimes()}
 	if waiting {
 		h.Paces = d.waitingPaces()
 	}
@@ -169,6 +170,7 @@ func (d *Detector) Load(data []byte) error {
 	maps.Copy(d.relabelled, h.Relabelled)
 	maps.Copy(d.marks, h.Marks)
 	d.rearrange()
+	d.loadDowntimes(h.Downtimes)
 	d.restoreWaiting(h.waiting)
 	d.restorePaces(h.Paces)
 	return nil

@@ -28,8 +28,6 @@ type verdict struct {
 	shown, awaited liveness
 	erred          bool // a probe has failed with an error
 
-	outage outageSigns
-
 	restsUntil int64 // see verdict_rest.go
 
 	// several says that the line is in verdicts.others.
@@ -127,7 +125,6 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		}
 		return
 	}
-	to.outage.note(m, s, current)
 	if m.config.Measures == profile.Cause {
 		return
 	}
@@ -142,7 +139,7 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 	if s.late.end == end {
 		v.count(line, cause{s.late.p, id, s.late.value, s.late.expected})
 	}
-	if s.P == 0 {
+	if v.addPassed(id, m, s) || s.P == 0 {
 		return
 	}
 	p := s.tell()
@@ -245,11 +242,11 @@ func (v *verdicts) count(line int, other cause) {
 }
 
 // finish applies Bonferroni's bound, which holds however a line's metrics depend on each other.
-func (v *verdicts) finish(line int) {
+func (v *verdicts) finish(line int, down *downtime) {
 	of := &v.lines[line]
 	of.waking = of.waking || of.stirring && !of.awake
 	v.p[line] = min(1, of.p*float64(of.tests))
-	if of.blind(v.p[line]) {
+	if of.blind(v.p[line]) || down.hidesVerdict() {
 		v.p[line] = math.NaN()
 	}
 }

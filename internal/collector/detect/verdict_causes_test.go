@@ -265,3 +265,60 @@ func TestALossOfPowerInABacklogIsNoFaultWhileNoMoreSamplesCome(t *testing.T) {
 		}
 	}
 }
+
+func TestAWordForALossOfPowerHidesNoFaultOfALineThatGoesOnWorking(t *testing.T) {
+	t.Parallel()
+	gasp := detect.Sample{Word: "dying-gasp"}
+	// Its margin has a little noise from one minute to the next, and then collapses.
+	margin := polledAs("snr_margin_db", 6, "uabF", 15, 15.1, 14.9, 4)
+	for name, pollers := range map[string][]causePoller{
+		"it had no word before": {margin, {"alarm_state", 6, map[byte]detect.Sample{'a': gasp, 'b': gasp, 'F': gasp}}},
+		"it had another":        {margin, polledAs("probe_success", 1, "uabF", 1, 1, 1, 1), {"alarm_state", 6, map[byte]detect.Sample{'u': {Word: "none"}, 'a': gasp, 'b': gasp, 'F': gasp}}},
+	} {
+		if got := tellCauses("uababababFFFFFF", pollers...); !strings.HasSuffix(got, "AAAAAA") || strings.Contains(got[6*8:], "o") {
+			t.Errorf("%s: %s", name, got)
+		}
+	}
+}
+
+func TestAnOldLastCauseHidesNoShortOutageOfAnotherLink(t *testing.T) {
+	t.Parallel()
+	polls := map[string][3]detect.Sample{
+		huaweiUp.metric: {{Value: 1}, {Value: 1}, {Value: 1}}, huaweiWhy.metric: {{Value: 13}, {Value: 13}, {Value: 13}}, "ifOperStatus": {{Value: 1}, {Value: 2}, {Value: 2}},
+	}
+	if got := tellHeldUp("UCCCUuuu", polls); !strings.Contains(got, "A") {
+		t.Errorf("it reads %s", got)
+	}
+}
+
+func TestAFailedQueryIsALostPoll(t *testing.T) {
+	t.Parallel()
+	status, why := polledAs(huaweiUp.metric, 6, "UPfF", 1, 2, -1, -1), polledAs(huaweiWhy.metric, 6, "UPfF", 13, 13, -1, 13)
+	for story, want := range map[string]string{"UfUU": `\.+\?+\.+`, "UFFU": `\.+\?+\.+`, "UPPfPP": `\.+w+o+\?+o+`} {
+		if got := tellCauses(story, status, why); !regexp.MustCompile("^" + want + "$").MatchString(got) {
+			t.Errorf("%s reads %s, want %s", story, got, want)
+		}
+	}
+	if got := tellCauses("uffuu", polledAs("ifOperStatus", 6, "uf", 1, 4)); !regexp.MustCompile(`^\.+\?+\.+$`).MatchString(got) {
+		t.Errorf("an interface whose state is unknown reads %s", got)
+	}
+}
+
+func TestAWordSaysAsMuchWithItsNumber(t *testing.T) {
+	t.Parallel()
+	numbered := causePoller{"zxGponOntPhaseState", 6, map[byte]detect.Sample{'u': {Word: "working(3)"}, 'p': {Word: "dyinggasp(4)"}, 'c': {Word: "los(1)"}, 'b': {Word: "syncMib(1)"}}}
+	for story, want := range map[string]string{"uppuu": `\.{9}o{12}\.+`, "uccu": `\.{9}S{12}\.+`, "ubbu": `\.{9}A{12}\.+`, "ccuuu": `\?+\.+`} {
+		if got := tellCauses(story, numbered); !regexp.MustCompile("^" + want + "$").MatchString(got) {
+			t.Errorf("%s reads %s, want %s", story, got, want)
+		}
+	}
+}
+
+func TestTheFactsOfALinesLastOutageAreNoFault(t *testing.T) {
+	t.Parallel()
+	for _, metric := range []string{"zte_onu_last_down_duration_seconds", "onuAuthInfo2DeregReason", "ont_last_offline_reason"} {
+		if got := tellCauses("uppUUUUUU", polledAs(ztePhase.metric, 6, "upU", 4, 5, 4), polledAs(metric, 6, "upU", 122, 122, 1170)); strings.ContainsAny(got, "A?") {
+			t.Errorf("with %s, a power cut reads %s", metric, got)
+		}
+	}
+}

@@ -13,7 +13,8 @@ type forecast struct {
 	metrics []metricForecast
 	stale   []bool // by line
 	// voided lists the lines that have changed since without a sample, as by a standby's.
-	voided []int
+	voided    []int
+	downtimes proposedDowntimes
 }
 
 type metricForecast struct {
@@ -58,12 +59,13 @@ func (d *Detector) try(b *batch, told bool, last *verdicts) {
 			f.reset(line, d.markOf(line, end) != nil)
 		}
 	}
+	d.followDowntimes(b, tested, afresh)
 	for id := range d.metrics {
 		d.tryMetric(MetricID(id), b, tested[id], dead, told, afresh)
 	}
 	for line, stale := range f.stale {
 		if stale {
-			f.finish(line)
+			f.finish(line, f.downtimes.get(line))
 		}
 	}
 }
@@ -184,7 +186,6 @@ func (d *Detector) Seal(window int64) []float64 {
 		}
 	}
 	d.verdicts, d.forecast.verdicts, d.sealed = d.forecast.verdicts, d.verdicts, window
-	d.markOff(window)
 	return d.verdicts.p
 }
 
@@ -205,6 +206,7 @@ func (d *Detector) finishBatch(b *batch) {
 			d.buffer.add(s.slot, MetricID(id), d.moment(b).timeOf(s), s.value)
 		}
 	}
+	d.commitDowntimes(b.start + d.buffer.length)
 	d.buffer.recycle(b)
 	d.forecast.batch = nil
 }

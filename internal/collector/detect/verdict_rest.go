@@ -46,7 +46,7 @@ func (d *Detector) letRest(last *verdicts, tested [][]sample, end int64) {
 	}
 	resting := 0
 	for line := range last.lines {
-		if until := last.lines[line].restsUntil; end <= until && until != unbounded && d.downtimeOf(line) == nil && d.markOf(line, end) == nil {
+		if until := last.lines[line].restsUntil; end <= until && until != unbounded && d.downtimeOf(line).calm() && d.markOf(line, end) == nil {
 			f.stale[line] = false
 			resting++
 		}

@@ -106,7 +106,9 @@ type series struct {
 	recast uint8
 
 	late lateVerdict
-	past pastOutage
+	// Passed says whether its last sample was of its line's time down, and PassedValue is what that read: see down_holes.go.
+	Passed      bool
+	PassedValue float64
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
 	unwatched bool
 	// unplaced says that it has not been near its baseline since a long silence, in which it may have drifted: see drifted.

@@ -8,13 +8,19 @@ type seriesRun struct {
 	at *moment
 	// told says that the verdicts are a window's, and final that nothing is only proposed.
 	told, final, mayDoze bool
+	holes                holes // of the series in hand
 }
 
 // try tests the series in hand on its samples, of which there may be none.
 func (r *seriesRun) try(samples []sample) {
 	m, t, at, buffers := r.m, &r.m.series, r.at, &r.d.scratch
 	slot, polled := int(at.slot), len(samples) > 0
-	if row := &t.rows[slot]; row.dozing {
+	r.holes = nil
+	down := r.d.forecast.downtimes.get(int(m.bindings[slot].Line))
+	if down != nil {
+		r.holes = down.Holes
+	}
+	if row := &t.rows[slot]; row.dozing && !(polled && r.holes.endAfter(t.dozes[slot].lastTime)) {
 		z := t.dozes[slot]
 		s := z.standIn(&row.glance, buffers)
 		if polled {
@@ -33,17 +39,22 @@ func (r *seriesRun) try(samples []sample) {
 	}
 	s := t.read(slot, &buffers.series)
 	wasTold, before := s.Told, s.Reader.LastTime
-	if polled {
+	reconsidered := s.reconsider(r.holes, m, at.length)
+	switch {
+	case polled && down != nil:
+		s.stepAround(r.holes, m, s.inTimeOrder(m, samples), at, buffers)
+	case polled:
 		s.step(m, s.inTimeOrder(m, samples), at, buffers)
+		s.Passed, s.PassedValue = false, 0
 	}
 	r.count(s)
-	if !polled && s.Told == wasTold {
+	if !polled && !reconsidered && s.Told == wasTold {
 		t.withdraw(slot)
 		return
 	}
 	var z doze
 	stirring := s.stirs(m)
-	if tested := s.Reader.LastTime > before && len(buffers.values) > 0; tested && r.mayDoze && !stirring && s.drowsy(m, at) && z.draw(m, s, buffers.values) {
+	if tested := s.Reader.LastTime > before && !s.Passed && len(buffers.values) > 0; tested && r.mayDoze && !stirring && s.drowsy(m, at) && z.draw(m, s, buffers.values) {
 		t.leave(slot, s, stirring, &z, at, r.final)
 		return
 	}
@@ -53,7 +64,11 @@ func (r *seriesRun) try(samples []sample) {
 // count adds the series in hand to its line's verdict.
 func (r *seriesRun) count(s *series) {
 	end := r.at.start + r.at.length
-	if r.told && !r.d.downtimeOf(int(r.m.bindings[r.at.slot].Line)).predates(r.m, s, end) {
+	switch {
+	case !r.told:
+	case r.holes.excuse(r.m, s, end):
+		r.d.forecast.wake(r.m.bindings[r.at.slot].Line) // The excuse runs out with no sample.
+	default:
 		r.d.forecast.add(ref{int32(r.id), r.at.slot}, r.m, s, end)
 	}
 }

@@ -13,6 +13,8 @@ import (
 type Causes struct {
 	Power  Codes `yaml:"power"`
 	Signal Codes `yaml:"signal"`
+	// Hangup says that the modem ended its own session. It does so as it is shut down, but also when it hears nothing.
+	Hangup Codes `yaml:"hangup"`
 	// Starting are the steps of a modem on its way up.
 	Starting Codes `yaml:"starting"`
 }
@@ -27,11 +29,19 @@ var (
 const powerWord, signalWord = -2, -3
 
 // Any reports whether some code is listed.
-func (c Causes) Any() bool { return len(c.Power)+len(c.Signal)+len(c.Starting) > 0 }
+func (c Causes) Any() bool { return len(c.Power)+len(c.Signal)+len(c.Hangup)+len(c.Starting) > 0 }
+
+func (c Causes) has(code float64) bool {
+	return slices.Contains(c.Power, code) || slices.Contains(c.Signal, code) || slices.Contains(c.Hangup, code) || slices.Contains(c.Starting, code)
+}
 
 func (c Causes) String() string {
 	list := func(codes []float64) string { return strings.ReplaceAll(fmt.Sprint(codes), " ", ", ") }
-	return fmt.Sprintf("{power: %s, signal: %s, starting: %s}", list(c.Power), list(c.Signal), list(c.Starting))
+	hangup := ""
+	if len(c.Hangup) > 0 {
+		hangup = ", hangup: " + list(c.Hangup)
+	}
+	return fmt.Sprintf("{power: %s, signal: %s, starting: %s%s}", list(c.Power), list(c.Signal), list(c.Starting), hangup)
 }
 
 // CauseOf returns the cause that a code stands for, if any. worded says that the metric comes as words.
@@ -39,7 +49,7 @@ func (m *Meaning) CauseOf(code float64, worded bool) wire.Cause {
 	switch {
 	case m.Measures == State && slices.Contains(m.Healthy, code):
 		return ""
-	case slices.Contains(m.Causes.Power, code), worded && code == powerWord:
+	case slices.Contains(m.Causes.Power, code), slices.Contains(m.Causes.Hangup, code), worded && code == powerWord:
 		return wire.PowerLost
 	case slices.Contains(m.Causes.Signal, code), worded && code == signalWord:
 		return wire.SignalLost
@@ -48,7 +58,7 @@ func (m *Meaning) CauseOf(code float64, worded bool) wire.Cause {
 }
 
 func (m Metric) checkCauses() error {
-	codes := slices.Concat(m.Causes.Power, m.Causes.Signal, m.Causes.Starting)
+	codes := slices.Concat(m.Causes.Power, m.Causes.Signal, m.Causes.Hangup, m.Causes.Starting)
 	for at, code := range codes {
 		if slices.Contains(codes[:at], code) {
 			return fmt.Errorf("causes has %g twice", code)
@@ -61,6 +71,8 @@ func (m Metric) checkCauses() error {
 	switch {
 	case m.Causes.Any() && (isLevel || m.Measures != "" && m.Measures != State && m.Measures != Cause):
 		return errors.New("causes is for a metric that measures state or cause")
+	case len(m.Causes.Hangup) > 0 && m.Measures == State:
+		return errors.New("hangup is for a metric that measures cause")
 	case m.Measures == Cause && (isLevel || m.OnChange || m.Healthy != nil):
 		return errors.New("a metric that measures cause is not tested, so it takes no kind, limit, healthy or on_change")
 	}

@@ -23,6 +23,9 @@ type Meaning struct {
 	LikelyCounter, LikelyGauge bool
 	Events                     bool // it counts what has happened to things, as in rebooted_modems
 	Physical                   bool // it is a measurement, and not a count of things
+
+	// healthyByWord says that only a word has shown it to be a state. Its healthy code stands for that word, and not for the device's number.
+	healthyByWord bool
 }
 
 // rateEnding is of a share or a rate whose words are not parted, as in lostPacketsPercent.

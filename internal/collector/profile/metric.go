@@ -171,7 +171,7 @@ func (m Metric) over(base Metric) Metric {
 	if m.Healthy == nil {
 		m.Healthy = base.Healthy
 	}
-	if m.Causes.Power == nil && m.Causes.Signal == nil && m.Causes.Starting == nil {
+	if m.Causes.Power == nil && m.Causes.Signal == nil && m.Causes.Hangup == nil && m.Causes.Starting == nil {
 		m.Causes = base.Causes
 	}
 	if m.Only == nil {

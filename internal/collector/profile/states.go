@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 // These words mean the same for any state, whatever its profile lists. So does any word that ends in "down". O1 to O7 are a GPON terminal's.
@@ -17,17 +18,16 @@ var (
 // Unhealthy is the code of a word that is not healthy, and has none of its own.
 const Unhealthy = -1
 
+const otherUnhealthy = -4
+
 // CodeOf returns the code of a state that comes as text: a word, a number, or both as in "down(2)".
 // A word that is not known is not healthy. Where the healthy code is not known either, each word gets a code of its own.
 func (m Meaning) CodeOf(text string) (code float64, known bool) {
-	number := strings.TrimSpace(text)
-	if _, inBrackets, found := strings.Cut(number, "("); found {
-		number = strings.TrimSuffix(inBrackets, ")")
-	}
-	if code, err := strconv.ParseFloat(number, 64); err == nil && math.Abs(code) <= MaxValue {
+	code, numbered := numberIn(text)
+	word := wordIn(text)
+	if numbered && !m.outranks(word, code) {
 		return code, true
 	}
-	word := wordIn(text)
 	for listed, code := range m.States {
 		if Fold(listed) == word {
 			return code, true
@@ -42,16 +42,64 @@ func (m Meaning) CodeOf(text string) (code float64, known bool) {
 		return powerWord, true
 	case slices.Contains(signalWords, word):
 		return signalWord, true
-	case strings.HasSuffix(word, "down") || slices.Contains(badWords, word):
-		return Unhealthy, true
+	case isBadWord(word):
+		return m.unhealthy(), true
 	case m.Measures == Code:
 		return float64(1<<16 + crc32.ChecksumIEEE([]byte(word))>>12), false
 	}
-	return Unhealthy, false
+	return m.unhealthy(), numbered
 }
 
-// wordIn leaves out the name of a module, which YANG puts before a word.
-func wordIn(text string) string { return Fold(text[strings.LastIndexByte(text, ':')+1:]) }
+// unhealthy returns Unhealthy, unless a state's device uses that code for a failed query.
+func (m Meaning) unhealthy() float64 {
+	if m.Measures == State && slices.Contains(m.NoReading, Unhealthy) {
+		return otherUnhealthy
+	}
+	return Unhealthy
+}
+
+// numberIn returns the number that some text is, or has in brackets.
+func numberIn(text string) (code float64, found bool) {
+	number := strings.TrimSpace(text)
+	if _, inBrackets, found := strings.Cut(number, "("); found {
+		number = strings.TrimSuffix(inBrackets, ")")
+	}
+	code, err := strconv.ParseFloat(number, 64)
+	return code, err == nil && math.Abs(code) <= MaxValue
+}
+
+// outranks reports whether a word says more than the number that comes with it, since nobody has declared what that means.
+func (m Meaning) outranks(word string, number float64) bool {
+	declared := m.Profile != "" || m.Stated.Healthy != nil
+	switch {
+	case declared && slices.Contains(m.Healthy, number), m.Causes.has(number):
+		return false
+	case slices.Contains(powerWords, word), slices.Contains(signalWords, word):
+		return true
+	case declared:
+		return false
+	case slices.Contains(goodWords, word):
+		return true
+	case m.Measures == Code:
+		return isBadWord(word)
+	}
+	isWord := strings.ContainsFunc(word, unicode.IsLetter)
+	return slices.Contains(m.Healthy, number) && (isBadWord(word) || isWord && m.healthyByWord)
+}
+
+func isBadWord(word string) bool {
+	return strings.HasSuffix(word, "down") || slices.Contains(badWords, word)
+}
+
+// wordIn leaves out the name of a module, which YANG puts before a word, and the number that Net-SNMP puts after it.
+func wordIn(text string) string {
+	if word, _, bracketed := strings.Cut(text, "("); bracketed {
+		if _, numbered := numberIn(text); numbered {
+			text = word
+		}
+	}
+	return Fold(text[strings.LastIndexByte(text, ':')+1:])
+}
 
 // IsHealthyWord reports whether text says by itself that a line works.
 func IsHealthyWord(text string) bool { return slices.Contains(goodWords, wordIn(text)) }
@@ -71,7 +119,7 @@ func (m Meaning) Revised() Meaning {
 	case State:
 		m.OnChange = true
 	case Code:
-		m.Measures = State
+		m.Measures, m.healthyByWord = State, true
 		m.complete()
 	}
 	return m

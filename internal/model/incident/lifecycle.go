@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // releaseWell lets go of the lines that are well or retired, and of blind lines that have alerted, which may be faults.
@@ -111,6 +112,7 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 			c.forgetCauses()
 		}
 		t.countReturns(c, gained.Without(news))
+		t.noteHangUps(c, len(gained) > 0)
 		t.page(c, news.Without(c.heirs).Len())
 		t.advanceRecovery(c)
 	}
@@ -196,7 +198,9 @@ func (t *Tracker) page(c *tracked, news int) {
 func (t *Tracker) pagesBySize(c *tracked) bool {
 	other := t.sibling(c)
 	switch {
-	case c.Kind == Power, c.Kind == Degraded:
+	case c.Kind == Power:
+		return c.Cause == wire.HungUp
+	case c.Kind == Degraded:
 		return false
 	case c.Ruled:
 		return true

@@ -35,6 +35,9 @@ func (i *Incident) describe(lines, blind int) (title string) {
 		what = "without data"
 	case Power:
 		what = "without power"
+		if i.Cause == wire.HungUp {
+			what = "hung up"
+		}
 	case Degraded:
 		what = "slightly worse"
 	}

@@ -8,10 +8,15 @@ const (
 	SignalLost Cause = "signal" // the other end has stopped hearing it, with no warning
 	// CauseAwaited says that the poll which can bring the cause is yet to come.
 	CauseAwaited Cause = "awaited"
+	// HungUp is never sent. It is what a committee's answers come to if most of them are SessionEnded.
+	HungUp Cause = "hangup"
 )
 
 // NoPower is the metric in the reason of a collector that calls a line off.
 const NoPower = "no power"
+
+// SessionEnded takes its place if only the end of the line's session says so.
+const SessionEnded = "hung up"
 
 // NoVerdict is the metric in the reason of a collector that is blind on a line, and awaits its cause.
 const NoVerdict = "no verdict"

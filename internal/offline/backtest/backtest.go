@@ -146,6 +146,9 @@ func (c *cluster) causes(_ int64, lines lineset.Set) map[uint32]wire.Cause {
 	for line := range lines.All() {
 		if column, recorded := c.column(line); recorded && c.recording.Cause(column) != "" {
 			causes[line] = c.recording.Cause(column)
+			if c.recording.HungUp(column) {
+				causes[line] = wire.HungUp
+			}
 		}
 	}
 	return causes

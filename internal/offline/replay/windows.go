@@ -89,6 +89,9 @@ func (r *Recording) WarmingUp(line int) bool { return r.detector.WarmingUp(line)
 // Cause returns why a line was down in the last window, if its equipment has said so or is about to.
 func (r *Recording) Cause(line int) wire.Cause { return r.detector.Cause(line) }
 
+// HungUp reports whether a line was off in the last window only because its modem ended its session.
+func (r *Recording) HungUp(line int) bool { return r.detector.HungUp(line) }
+
 // Why returns the reason for a line's alert in the last window, or none.
 func (r *Recording) Why(line int) (reason wire.Reason) {
 	if levels := r.detector.Why(line); len(levels) > 0 {

@@ -5,3 +5,6 @@ metrics:
     {ignore: true}
   # These name a state.
   "*_{status,state}_id": {measures: code}
+  # These tell of a line's last outage, so each new one changes them for good. To use a reason, give it `measures: cause` in the config.
+  "*last_{down,offline,outage,disconnect,dereg}_{duration,time,reason,cause}*": {ignore: true}
+  "*{dereg,deregister,deregistration,offline,disconnect}_{reason,cause}*": {ignore: true}

@@ -5,6 +5,7 @@ metrics:
     measures: state
     states: {up: 1, down: 2, testing: 3, unknown: 4, dormant: 5, notPresent: 6, lowerLayerDown: 7}
     healthy: [1]
+    no_reading: [4]
   # ifSpeed stays at 4294967295 on any faster link.
   "{ifSpeed, net.if.speed}": {kind: gauge, bad: low, no_reading: []}
   ifHighSpeed: {kind: gauge, bad: low}

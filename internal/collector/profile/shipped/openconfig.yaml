@@ -6,6 +6,7 @@ metrics:
     measures: state
     states: {UP: 1, DOWN: 2, TESTING: 3, UNKNOWN: 4, DORMANT: 5, NOT_PRESENT: 6, LOWER_LAYER_DOWN: 7, ACTIVE: 1}
     healthy: [1]
+    no_reading: [4]
     on_change: true
     labels: &interface [name, subinterface_index]
   "{,if}counters/{in-errors,out-errors,in-fcs-errors,in-crc-errors,in-block-errors,in-carrier-errors,in-{jabber,fragment,undersize}-frames,in-symbol-error,in-mac-errors-rx,out-mac-errors-tx}":
