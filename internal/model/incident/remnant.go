@@ -22,7 +22,7 @@ func (t *Tracker) spent(c *tracked) bool {
 func (t *Tracker) handOverRemnants(paused func(lineset.Set) lineset.Set) {
 	working := t.pausedRemnants(paused)
 	for _, c := range slices.Clone(t.cases) {
-		hasRemnants := c.Kind == Blind || c.Severity == Critical
+		hasRemnants := c.Kind == Blind || c.Kind == Fault && c.Severity == Critical
 		if c.Lines == 0 || !hasRemnants || !t.spent(c) || dominant(c.count(t.history.mending)+working[c], c.Lines) {
 			continue
 		}
