@@ -22,7 +22,7 @@ const (
 	lingering = int64(3 * time.Minute)
 )
 
-// A downtime is what is remembered of a line whose equipment gives causes. It is saved. Times are 0 if there is none.
+// A downtime is what is remembered of a line whose equipment gives causes, or whose link has lately been down. It is saved. Times are 0 if there is none.
 type downtime struct {
 	// At is the time up to which it has been followed, and Cause why it was down then.
 	At    int64
@@ -47,6 +47,10 @@ type downtime struct {
 	// Its signal or traffic has moved twice since LivelyAfter. Once could be a cache that was behind.
 	LivelyAfter int64
 	Move        move
+
+	// Handed is the cause that its last collectors had been sent once, as this one learnt at HandedAt.
+	Handed   wire.Cause
+	HandedAt int64
 
 	Words []word
 	Holes holes
@@ -85,6 +89,9 @@ func (o *downtime) follow(s *lineSigns, now int64) {
 	o.weighCode(s, now)
 	o.DeadAt, o.UpAt = since(o.DeadAt, s.deadAt() != 0, s.deadAt()), max(o.UpAt, s.upAt)
 	o.Stirring = o.Stirring || s.stirred
+	if o.Handed != "" && (o.UpAt != 0 || now > o.HandedAt+longestSaid) { // A collector that has seen it alive would have been sent any later cause.
+		o.Handed, o.HandedAt = "", 0
+	}
 	state := s.condition(o.DownAt)
 	if o.DownAt != 0 && (state == working || s.linkCameUp) {
 		o.endOutage(s, now)
@@ -244,7 +251,7 @@ func (o *downtime) weighCode(s *lineSigns, now int64) {
 
 // calm reports whether nothing can change for the line without a sample.
 func (o *downtime) calm() bool {
-	return o == nil || o.DownAt == 0 && o.DeadAt == 0 && o.CodedFrom == 0 && !o.Holes.open(unpowered)
+	return o == nil || o.DownAt == 0 && o.DeadAt == 0 && o.CodedFrom == 0 && o.Handed == "" && !o.Holes.open(unpowered)
 }
 
 // forget drops what no sample can still bear on, and reports whether that was all.

@@ -67,8 +67,8 @@ func (d *Detector) followDowntimes(b *batch, tested [][]sample, afresh bool) {
 // markFollowed finds the stale lines that have a downtime, or whose samples begin one. It reports whether there are any.
 func (d *Detector) markFollowed(tested [][]sample) (found bool) {
 	f, p := &d.forecast, &d.forecast.downtimes
-	givesCauses := slices.ContainsFunc(d.metrics, (*metric).givesCauses)
-	if !givesCauses && len(d.downtimes) == 0 {
+	hasStates := slices.ContainsFunc(d.metrics, func(m *metric) bool { return m.isState() || m.config.Measures == profile.Cause })
+	if !hasStates && len(d.downtimes) == 0 {
 		return false
 	}
 	p.of, p.followed = extended(p.of, len(d.lines)), extended(p.followed, len(d.lines))
@@ -83,7 +83,7 @@ func (d *Detector) markFollowed(tested [][]sample) (found bool) {
 			if m.config.Measures != profile.Cause && !m.showsDown(one.value) {
 				continue
 			}
-			if line := int(m.bindings[one.slot].Line); f.stale[line] && !p.followed[line] && d.beginsDowntime(line, m, one.value) {
+			if line := int(m.bindings[one.slot].Line); f.stale[line] && !p.followed[line] && d.beginsDowntime(line, m, one) {
 				p.followed[line], found = true, true
 			}
 		}
@@ -91,14 +91,13 @@ func (d *Detector) markFollowed(tested [][]sample) (found bool) {
 	return found
 }
 
-// givesCauses reports whether a metric may say why a line is down. Any state can in words.
-func (m *metric) givesCauses() bool {
-	return m.config.Measures == profile.Cause || m.config.Causes.Any() || m.worded && m.isState()
-}
-
-// beginsDowntime takes a sample that is a cause, or that of a dead line.
-func (d *Detector) beginsDowntime(line int, m *metric, value float64) bool {
-	return m.config.Measures == profile.Cause || m.config.CauseOf(value, m.worded) != "" || d.declaresCauses(line)
+// beginsDowntime takes a sample that is a cause, or that of a dead line. A link that is down makes a hole in the line's levels whatever the cause.
+func (d *Detector) beginsDowntime(line int, m *metric, one sample) bool {
+	if m.config.Measures == profile.Cause || m.config.CauseOf(one.value, m.worded) != "" || d.declaresCauses(line) {
+		return true
+	}
+	hasLevels := func(r ref) bool { return d.metrics[r.metric].isLevel() }
+	return m.role == linkState && slices.ContainsFunc(d.index[line].refs, hasLevels) && m.series.read(int(one.slot), &d.scratch.series).Reach >= justReached
 }
 
 func (d *Detector) declaresCauses(line int) bool {

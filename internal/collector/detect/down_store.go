@@ -43,6 +43,24 @@ func (d *Detector) RestoreDowntime(line int, record []byte) error {
 	return nil
 }
 
+// SaidOnce returns PowerLost or HungUp for a line that was off in the last window on a word that will not be sent again.
+func (d *Detector) SaidOnce(line int) wire.Cause {
+	switch o := d.downtimeOf(line); {
+	case o == nil || o.Cause != wire.PowerLost || o.Proof == ofEquipment || o.UnpoweredAt != o.At:
+		return ""
+	case o.Doubt == onlyHungUp:
+		return wire.HungUp
+	}
+	return wire.PowerLost
+}
+
+// InheritOff takes what SaidOnce gave at a line's last collectors. It holds until the line shows life here, or has a cause of its own.
+func (d *Detector) InheritOff(line int, said wire.Cause) {
+	if o := d.editDowntime(line); o.Handed == "" {
+		o.Handed, o.HandedAt = said, d.present()
+	}
+}
+
 // editDowntime returns a line's, for a change between two windows.
 func (d *Detector) editDowntime(line int) *downtime {
 	d.downtimes = extended(d.downtimes, len(d.lines))

@@ -131,6 +131,12 @@ func (t testimony) outweighs(other testimony) bool {
 // told returns the cause of a line that is down, and whose states give none.
 func (o *downtime) told(s *lineSigns, now int64) testimony {
 	var best testimony
+	switch o.Handed {
+	case wire.PowerLost:
+		best = testimony{cause: wire.PowerLost, weight: ofSession}
+	case wire.HungUp:
+		best = testimony{cause: wire.PowerLost, doubt: onlyHungUp, weight: ofSession}
+	}
 	for i := range o.Words {
 		w := &o.Words[i]
 		m := s.metricOf(w)

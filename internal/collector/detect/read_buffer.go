@@ -275,7 +275,7 @@ type scratch struct {
 	dead, works             []bool // by line
 	polled, wanted          []bool // by slot
 	rungs                   []uint8
-	times                   []int64
+	times, upAt             []int64
 	teachings               []teaching
 	wager                   wager // the last that was needed
 	series, standIn         series

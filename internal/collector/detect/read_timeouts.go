@@ -64,7 +64,7 @@ func (d *Detector) measured(b *batch, id MetricID, dead []bool) (tested, waiting
 	}
 	other, paired := d.ids[m.companion]
 	if !paired || m.companion == "" || len(b.samples[id]) == 0 {
-		return d.withoutUnanswered(b, id, dead), nil
+		return d.withoutUnread(b, id, d.withoutUnanswered(b, id, dead)), nil
 	}
 	at, companions := d.moment(b), &d.metrics[other].series
 	pairs := slices.Repeat([]int32{-1}, len(m.bindings)) // the companion's slot, by this one's

@@ -31,7 +31,7 @@ func (s *series) glance(stirring bool) glance {
 func (s *series) stirs(m *metric) bool {
 	const mature, lately = 3 * WarmUp, time.Hour
 	b := &s.Baseline
-	unsure := s.P == 0 || s.Withheld || s.Inherited || s.Reach == unreached || s.Reach == justReached
+	unsure := s.P == 0 || s.Passed || s.Withheld || s.Inherited || s.Reach == unreached || s.Reach == justReached
 	recovering := s.Fault.Probation > 0 || s.AlertedAt != 0 && time.Duration(s.Reader.LastTime-s.AlertedAt) < lately
 	losing := m.limited() && (!s.Counts[limit].idle() || s.Counts[limit].History.Windows < WarmUp)
 	if unsure || recovering || losing || s.troubled() {

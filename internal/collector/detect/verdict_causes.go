@@ -40,7 +40,9 @@ func (d *Detector) HungUp(line int) bool {
 
 // GivesCauses reports whether a line's equipment would say why it is down, as of the last window.
 func (d *Detector) GivesCauses(line int) bool {
-	return d.downtimeOf(line) != nil || d.declaresCauses(line)
+	o := d.downtimeOf(line)
+	hasGivenOne := o != nil && (o.Cause != "" || o.Proof != unproved || len(o.Words) > 0)
+	return hasGivenOne || d.declaresCauses(line)
 }
 
 // OffSince returns the window of the last sign of life of a line that is off in some window, or that window if it had none.

@@ -322,3 +322,35 @@ func TestTheFactsOfALinesLastOutageAreNoFault(t *testing.T) {
 		}
 	}
 }
+
+func TestNoReadingIsUnknownOnlyWhileAStateShowsTheLineUp(t *testing.T) {
+	t.Parallel()
+	light := func(every int) causePoller {
+		return polledAs(slowLight.metric, every, "unc", -2000, math.MaxInt32, math.MaxInt32)
+	}
+	state := func(every int) causePoller { return polledAs(huaweiUp.metric, every, "unc", 1, 1, 2) }
+	for name, c := range map[string]struct {
+		pollers     []causePoller
+		story, want string
+	}{
+		"its state is up":         {[]causePoller{light(6), state(6)}, "unnnnnnuu", `\.+\?+\.+`},
+		"it has no state":         {[]causePoller{light(6)}, "unnnnnn", `[.?]+A+`},
+		"its state is far slower": {[]causePoller{light(2), state(30)}, "ucccc", `[.?]{6,10}A+`},
+		"ZTE's code at the OLT":   {[]causePoller{polledAs("zxAnPonRxOpticalPower", 6, "uc", -20000, 65535000)}, "uccc", `[.?]+A+`},
+	} {
+		if got := tellCauses(c.story, c.pollers...); !regexp.MustCompile("^" + c.want + "$").MatchString(got) {
+			t.Errorf("%s: %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+// Light is polled far more slowly than a state, and must not hold a line's alert until then.
+func TestAnAlertForACutEndsWithItsStateThoughItsLightIsPolledLater(t *testing.T) {
+	t.Parallel()
+	light := polledAs(slowLight.metric, 30, "uc", -2000, math.MaxInt32)
+	for name, pollers := range map[string][]causePoller{"with a cause": {light, huaweiUp, huaweiWhy}, "without": {light, huaweiUp}} {
+		if got := tellCauses("uccccccccccuuuuuuuuuu", pollers...); !regexp.MustCompile(`^\.{9}[wSA]{60}\.+$`).MatchString(got) {
+			t.Errorf("%s: %s", name, got)
+		}
+	}
+}

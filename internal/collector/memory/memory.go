@@ -170,6 +170,7 @@ func (m *Memory) Take(window int64, name string, answer anchor.Line) {
 	}
 	answer = m.recall(name, answer)
 	answer.Anchors = m.takeShared(name, l, answer)
+	answer.Anchors = m.takeOff(name, answer)
 	wasOpen := l.open
 	l.open = answer.Past&anchor.Unexplained != 0 || slices.ContainsFunc(answer.Anchors, func(a anchor.Anchor) bool { return a.Has(anchor.Blamed) })
 	l.contested = l.contested || l.open && !l.answered && !l.restarted
@@ -340,6 +341,9 @@ func (m *Memory) Count(reason Reason) (lines int) {
 
 // Ready reports whether the collector could take a line over from those who judge it now. If the line lacks a series that they have, it names the metric.
 func (m *Memory) Ready(position int) (ready bool, lacks string) {
+	if m.detector.Cause(position) == wire.PowerLost { // It can learn nothing until it is back.
+		return true, ""
+	}
 	all := m.detector.Survey(position)
 	l := m.lines[m.detector.Lines()[position]]
 	if l != nil {

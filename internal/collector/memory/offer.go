@@ -40,6 +40,7 @@ func (m *Memory) offer(position int, name string) (anchors []anchor.Anchor, ok b
 	if m.wellShared[name] && len(anchors) > 0 {
 		anchors = append(anchors, sharedAnchor)
 	}
+	anchors = m.withOffAnchor(anchors, position)
 	m.anchors = anchors
 	return anchor.Sort(anchors), true
 }

@@ -1,0 +1,55 @@
+package collector
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/model/anchor"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+func endsOff(reports []wire.Report, position uint32) bool {
+	return slices.Contains(reports[len(reports)-1].Off, position)
+}
+
+// RADIUS sends a cause once, so only the cluster can tell a line's next collectors.
+func TestALineThatHasHungUpStaysOffThroughAMove(t *testing.T) {
+	t.Parallel()
+	up, down := levels{"link_up": 1}, levels{"link_up": 0}
+	var whileOff, afterwards []anchor.Anchor
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchKeeping(t, "", worked("link_up"))
+		b.tell(troubleOf(nil, nil))
+		b.feedLevels(30, up, up)
+		b.feedLevels(1, up, levels{"link_up": 0, "Acct-Terminate-Cause": 1})
+		if !endsOff(b.feedLevels(3, up, down), 3) {
+			t.Fatal("the line is not off")
+		}
+		whileOff = b.offered(3)
+		b.feedLevels(3, up, up)
+		afterwards = b.offered(3)
+	})
+	for name, c := range map[string]struct {
+		stored []anchor.Anchor
+		faulty []uint32
+		first  levels
+		off    bool
+	}{
+		"it is off":                           {whileOff, nil, down, true},
+		"it had come back":                    {afterwards, nil, down, false},
+		"it has been found faulty since":      {whileOff, l3, down, false},
+		"the new collector has seen it alive": {whileOff, nil, up, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBenchKeeping(t, "", worked("link_up"))
+			b.tell(troubleOf(c.faulty, l3))
+			b.answering(c.stored...)
+			b.feedLevels(5, up, c.first)
+			reports := b.feedLevels(10, up, down)
+			if got := story(reports, 3); endsOff(reports, 3) != c.off || (got[len(got)-1] == 'A') == c.off {
+				t.Errorf("%s: it reads %s, and is off: %t", name, got, endsOff(reports, 3))
+			}
+		})
+	}
+}
