@@ -53,3 +53,23 @@ func TestALineThatHasHungUpStaysOffThroughAMove(t *testing.T) {
 		})
 	}
 }
+
+func TestALineThatHasLostItsSignalAlertsFromItsFirstPollsUnlessOthersHadItAsUnused(t *testing.T) {
+	t.Parallel()
+	const status, why = "hwGponDeviceOntControlRunStatus", "hwGponDeviceOntControlLastDownCause"
+	for name, c := range map[string]struct{ up, cut levels }{
+		"zxAnGponSrvOnuPhaseStatus": {levels{"zxAnGponSrvOnuPhaseStatus": 4}, levels{"zxAnGponSrvOnuPhaseStatus": 2}},
+		status:                      {levels{status: 1, why: 2}, levels{status: 2, why: 2}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, "", assignment(0, names(0, 20)))
+			wantStory(t, b.feedLevels(20, c.up, c.cut), 3, `\?{0,5}A+`)
+			wantStory(t, b.feedLevels(5, c.up, c.up), 3, `A?\.+`)
+		})
+		synctest.Test(t, func(t *testing.T) {
+			b := newBenchKeeping(t, "", anchor.Anchor{Key: anchor.Key{Metric: name}})
+			b.tell(troubleOf(nil, l3))
+			wantStory(t, b.feedLevels(20, c.up, c.cut), 3, `\?+`)
+		})
+	}
+}

@@ -52,6 +52,8 @@ type downtime struct {
 	Handed   wire.Cause
 	HandedAt int64
 
+	Founded bool // see down_founded.go
+
 	Words []word
 	Holes holes
 }

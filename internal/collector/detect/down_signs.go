@@ -259,13 +259,13 @@ func (s *lineSigns) stillDead() bool { return s.linkDown || s.probed && s.answer
 // onlyProbesFail reports whether nothing shows that the modem itself is down.
 func (s *lineSigns) onlyProbesFail() bool { return s.probed && !s.linkDown && !s.unlit }
 
-// metricOf returns nil for a word whose metric no longer measures a cause.
-func (s *lineSigns) metricOf(w *word) *metric {
-	id, known := s.d.ids[w.Metric]
-	if !known || s.d.metrics[id].config.Measures != profile.Cause || s.d.metrics[id].config.Ignore {
+// causeMetric returns nil for a word whose metric no longer measures a cause.
+func (d *Detector) causeMetric(w *word) *metric {
+	id, known := d.ids[w.Metric]
+	if !known || d.metrics[id].config.Measures != profile.Cause || d.metrics[id].config.Ignore {
 		return nil
 	}
-	return s.d.metrics[id]
+	return d.metrics[id]
 }
 
 // deadAt returns the last sample by which the line looks dead, apart from its links. Its probes know of its return before a slow level does.
@@ -299,6 +299,6 @@ func (s *lineSigns) awaits(w *witness, before int64) bool {
 }
 
 // isOwnState reports whether a link is the modem's own state, which a shipped profile has beside a metric that measures a cause.
-func (w *witness) isOwnState(cause *metric) bool {
-	return cause.config.Profile != "" && w.m.config.Profile == cause.config.Profile
+func (m *metric) isOwnState(cause *metric) bool {
+	return cause != nil && cause.config.Profile != "" && m.config.Profile == cause.config.Profile
 }

@@ -88,12 +88,12 @@ func (o *downtime) forgetChanges(window int64) {
 // awaitsWord is for a line that looks dead while its links are up. It reports whether a word may explain that once they have been polled.
 func (o *downtime) awaitsWord(s *lineSigns, now int64) bool {
 	return slices.ContainsFunc(o.Words, func(w word) bool {
-		m := s.metricOf(&w)
+		m := s.d.causeMetric(&w)
 		if m == nil {
 			return false
 		}
 		saysPower := !w.polled() && w.SaidAt >= o.UpAt-s.window && m.config.CauseOf(w.Code, m.worded) == wire.PowerLost
-		unasked := s.askedAt != 0 && s.askedAt < o.DeadAt || s.anyLink(func(link *witness) bool { return link.isOwnState(m) && link.at < o.DeadAt })
+		unasked := s.askedAt != 0 && s.askedAt < o.DeadAt || s.anyLink(func(link *witness) bool { return link.m.isOwnState(m) && link.at < o.DeadAt })
 		return unasked && (saysPower || w.coming(now, s.window))
 	})
 }
@@ -139,7 +139,7 @@ func (o *downtime) told(s *lineSigns, now int64) testimony {
 	}
 	for i := range o.Words {
 		w := &o.Words[i]
-		m := s.metricOf(w)
+		m := s.d.causeMetric(w)
 		if m == nil || w.SaidAt > now+s.window {
 			continue
 		}
@@ -189,7 +189,7 @@ func (o *downtime) belongs(w *word, s *lineSigns, now int64) bool {
 // It keeps its value if the modem has not gone down at all, as when the fault is upstream, or on another of its links.
 func (o *downtime) whilePolled(w *word, cause wire.Cause, m *metric, s *lineSigns, now int64) wire.Cause {
 	linkUp, mayLinger := s.lastAskedAt >= o.DownAt, now < o.DownAt+lingering
-	ownStateIsDown := s.anyLink(func(link *witness) bool { return link.dead && link.isOwnState(m) }) // No other link can then speak for the modem.
+	ownStateIsDown := s.anyLink(func(link *witness) bool { return link.dead && link.m.isOwnState(m) }) // No other link can then speak for the modem.
 	showsLife := s.answeredAt > o.DownAt || linkUp && !mayLinger && !ownStateIsDown
 	switch {
 	case showsLife:
@@ -214,7 +214,7 @@ func (o *downtime) polledAgain(w *word) bool { return w.Heard > 1 || w.SaidAt >=
 // confirmsPower reports whether a word that has been polled again since the line went down says that it lost its power.
 func (o *downtime) confirmsPower(s *lineSigns) bool {
 	return slices.ContainsFunc(o.Words, func(w word) bool {
-		m := s.metricOf(&w)
+		m := s.d.causeMetric(&w)
 		return m != nil && w.polled() && o.polledAgain(&w) && m.config.CauseOf(w.Code, m.worded) == wire.PowerLost
 	})
 }

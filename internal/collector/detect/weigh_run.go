@@ -42,6 +42,9 @@ func (r *seriesRun) try(samples []sample) {
 	reconsidered := s.reconsider(r.holes, m, at.length)
 	switch {
 	case polled && down != nil:
+		if down.provesUse(r.d, m, s) {
+			s.Reach = reached
+		}
 		s.stepAround(r.holes, m, s.inTimeOrder(m, samples), at, buffers)
 	case polled:
 		s.step(m, s.inTimeOrder(m, samples), at, buffers)

@@ -177,6 +177,9 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 	if l.doubt = m.doubt(window, position, l, news); !l.answered {
 		return false
 	}
+	if l.founder {
+		m.detector.NoteFounded(position)
+	}
 	p := l.pair(m.detector.Survey(position))
 	l.contested = l.contested || !l.reported && l.sampled && news.Told && blind
 	l.found = faulty && !blind

@@ -48,6 +48,9 @@ func (r *Recording) Windows() iter.Seq2[Window, error] {
 				if !yield(w, nil) {
 					return
 				}
+				for line := range w.P { // A recording has no earlier collectors.
+					r.detector.NoteFounded(line)
+				}
 				if number++; number >= next {
 					break
 				}
