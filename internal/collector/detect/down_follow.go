@@ -146,12 +146,10 @@ var noDowntime downtime
 func (d *Detector) followPoll(o *downtime, witnesses []witness, poll []event, s *lineSigns, end int64) {
 	now, news := poll[0].at, false
 	for _, e := range poll {
-		i, found := slices.BinarySearchFunc(witnesses, e.series, func(w witness, r ref) int { return compareRefs(w.series, r) })
-		if !found {
+		w := witnessOf(witnesses, e.series)
+		if w == nil {
 			news = news || d.metrics[e.series.metric].config.Measures == profile.Cause
-			continue
-		}
-		if w := &witnesses[i]; e.at > w.at {
+		} else if e.at > w.at {
 			news, w.until = w.take(e.at, e.value, s) || news || w.until <= now, max(w.until, end)
 		}
 	}
@@ -169,34 +167,30 @@ func (d *Detector) followPoll(o *downtime, witnesses []witness, poll []event, s 
 	s.stirred, s.linkCameUp = false, false
 }
 
-func compareRefs(a, b ref) int {
-	return cmp.Or(cmp.Compare(a.metric, b.metric), cmp.Compare(a.slot, b.slot))
+func witnessOf(witnesses []witness, series ref) *witness {
+	for i := range witnesses {
+		if witnesses[i].series == series {
+			return &witnesses[i]
+		}
+	}
+	return nil
 }
 
-// witnessesOf returns a line's, in the order of their series, before a window with some end. They are valid until the next call.
+// witnessesOf returns a line's before a window with some end. They are valid until the next call.
 func (d *Detector) witnessesOf(line int, withPast bool, end int64) []witness {
 	witnesses := d.scratch.down.witnesses[:0]
 	for _, r := range d.index[line].refs {
 		m, o := d.bound(r)
-		if m.config.Measures == profile.Cause {
+		if disowned := o.unsure() || o.rare().swapped; disowned || m.config.Measures == profile.Cause {
 			continue
 		}
-		var s *series
-		if z := m.series.dozeOf(r.slot); z != nil {
-			s = z.standIn(&m.series.rows[r.slot].glance, &d.scratch)
-		} else {
-			_, s, _ = d.view(r)
-		}
-		if s.disowned(o) != noReason {
-			continue
-		}
-		w := witnessOf(m, r, s, withPast)
+		witnesses = append(witnesses, witness{m: m, series: r})
+		w := &witnesses[len(witnesses)-1]
+		w.read(withPast)
 		if w.at >= end { // It was saved by a clock that ran ahead.
 			w.at, w.wellAt, w.until = 0, 0, 0
 		}
-		witnesses = append(witnesses, w)
 	}
-	slices.SortFunc(witnesses, func(a, b witness) int { return compareRefs(a.series, b.series) })
 	d.scratch.down.witnesses = witnesses
 	return witnesses
 }

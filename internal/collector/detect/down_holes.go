@@ -101,14 +101,6 @@ func (s *series) mayBeOfHole(m *metric, value float64) bool {
 	return m.isLevel() && !s.Reader.Counter && (m.showsDown(value) || value == 0 || m.volume)
 }
 
-// lastValue returns that of the series' last sample. A level keeps one that was passed over apart, so that no test starts from it.
-func (s *series) lastValue() float64 {
-	if s.Passed {
-		return s.PassedValue
-	}
-	return s.Reader.LastValue
-}
-
 // stepAround is step for a line that may have holes. It spoils the samples.
 func (s *series) stepAround(h holes, m *metric, samples []sample, at *moment, buffers *scratch) {
 	r := &s.Reader

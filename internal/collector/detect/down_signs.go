@@ -31,20 +31,33 @@ type witness struct {
 // A move is a change of a level at some time after from, which was seen in a sample at another.
 type move struct{ From, At int64 }
 
-// witnessOf reads a series. withPast also takes the sign of life before its present trouble, for a line that was not followed then.
-func witnessOf(m *metric, id ref, s *series, withPast bool) witness {
-	o := &m.bindings[id.slot]
-	w := witness{
-		m: m, series: id, at: s.Reader.LastTime, until: max(s.Until, o.rare().standsUntil), value: s.lastValue(), interval: s.Reader.Interval,
-		worked: s.Reach >= justReached, unused: o.sibling && s.Reach == unreached, usual: s.Baseline.Level, hasUsual: s.Baseline.Age >= seeds,
+// read fills in a witness from its series, and spares unpacking that.
+// withPast also takes the sign of life before its present trouble, for a line that was not followed then.
+func (w *witness) read(withPast bool) {
+	m, slot := w.m, w.series.slot
+	o, seen := &m.bindings[slot], &m.series.rows[slot]
+	z := m.series.dozeOf(slot)
+	w.until, w.interval = max(seen.until, o.rare().standsUntil), seen.interval
+	if z != nil {
+		w.at, w.wellAt, w.value, w.usual, w.hasUsual = z.lastTime, z.lastTime, z.lastValue, z.level, true
+		return
+	}
+	p := m.series.packed(int(slot))
+	w.at, w.value = peek(p, &layout.Reader.LastTime), peek(p, &layout.Reader.LastValue)
+	if peek(p, &layout.Passed) {
+		w.value = peek(p, &layout.PassedValue)
+	}
+	reach := peek(p, &layout.Reach)
+	w.worked, w.unused = reach >= justReached, o.sibling && reach == unreached
+	if m.status {
+		w.usual, w.hasUsual = peek(p, &layout.Baseline.Level), peek(p, &layout.Baseline.Age) >= seeds
 	}
 	w.dead = w.at != 0 && m.showsDown(w.value)
 	if !w.dead {
 		w.wellAt = w.at
 	} else if withPast {
-		w.wellAt = s.WellAt
+		w.wellAt = peek(p, &layout.WellAt)
 	}
-	return w
 }
 
 // showsDown reports whether a value is one that only a line which is down gives.

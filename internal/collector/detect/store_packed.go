@@ -119,7 +119,7 @@ func (p packed) unpack(s *series) {
 var layout series
 
 type scalar interface {
-	int64 | seconds | float64 | float32 | uint16 | bool
+	int64 | seconds | reach | float64 | float32 | uint16 | bool
 }
 
 // peek reads one field of a packed series, as in peek(p, &layout.Until).

@@ -110,6 +110,9 @@ func (v *verdicts) forgetOthers(line int) {
 
 // add counts a series' verdict, if it has one that stands at the end of a window.
 func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
+	if m.config.Measures == profile.Cause { // It is no test: see down_words.go.
+		return
+	}
 	o := &m.bindings[id.slot]
 	line, current := int(o.Line), s.current(o, end)
 	to := &v.lines[line]
@@ -123,9 +126,6 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		if !s.Retired {
 			to.object(disowned, id)
 		}
-		return
-	}
-	if m.config.Measures == profile.Cause {
 		return
 	}
 	if o.leftZero() && !s.Retired {
