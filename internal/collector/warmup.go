@@ -32,6 +32,7 @@ func (c *Collector) reportWarmup(news *memory.News) {
 		was, tested := last.lineTable.index[name] // The assignment may change in every window.
 		ready, lacks := c.memory.Ready(line)
 		switch sampled := len(c.detector.Survey(line)) > 0; {
+		case c.detector.Cause(line) == wire.PowerLost: // It is off, and nothing can be learnt of it until it is back.
 		case lacks != "" && !fed()[lacks]:
 			unready.NoData = append(unready.NoData, uint32(position))
 			if unfit = unfit || news.Well(line); sampled && c.now().Sub(c.running) > detect.WarmUp*c.config.Window {

@@ -15,12 +15,17 @@ func noReading(v float64) bool {
 	return size >= math.MaxUint16 && (size > MaxValue || size == math.MaxUint16 || size == math.MaxInt32 || size == 1<<31 || size == math.MaxUint32)
 }
 
+// belowRange stands for a device's code that is a level too low to measure, such as -80 dBm. Unlike a code for no reading, it says that there is no signal.
+const belowRange = 1 << 31
+
 // reading returns the value to test for a sample, if there is one. A signal with no reading is a fault, but a delay with none is a lost probe's.
 func (m *metric) reading(v float64) (_ float64, counts bool) {
 	switch codes := m.config.NoReading; {
 	case codes == nil, m.config.Measures == profile.Cause:
 	case m.isState():
 		return v, !m.failedQuery(v)
+	case slices.Contains(codes, v) && m.quantity == decibels && v*m.config.Scale < noLight && v != math.MinInt16:
+		return belowRange, true
 	case slices.Contains(codes, v):
 		return math.MaxInt32, m.quantity != delay
 	case len(codes) == 0 && noReading(v) && m.config.Kind == Gauge && m.role == noRole: // Every value is a reading, and its neighbour serves as well.

@@ -11,7 +11,7 @@ import (
 // withoutUnread returns a level's samples in a batch, less those.
 func (d *Detector) withoutUnread(b *batch, id MetricID, samples []sample) []sample {
 	m := d.metrics[id]
-	unread := func(s sample) bool { return noReading(s.value) && !math.IsInf(s.value, 0) } // No light at all is a measurement.
+	unread := func(s sample) bool { return noReading(s.value) && !math.IsInf(s.value, 0) && s.value != belowRange } // No light at all is a measurement.
 	if !m.isLevel() || m.quantity == delay || m.config.Kind == Counter || !slices.ContainsFunc(samples, unread) {
 		return samples
 	}

@@ -341,9 +341,6 @@ func (m *Memory) Count(reason Reason) (lines int) {
 
 // Ready reports whether the collector could take a line over from those who judge it now. If the line lacks a series that they have, it names the metric.
 func (m *Memory) Ready(position int) (ready bool, lacks string) {
-	if m.detector.Cause(position) == wire.PowerLost { // It can learn nothing until it is back.
-		return true, ""
-	}
 	all := m.detector.Survey(position)
 	l := m.lines[m.detector.Lines()[position]]
 	if l != nil {
