@@ -91,13 +91,9 @@ func (d *Detector) markFollowed(tested [][]sample) (found bool) {
 	return found
 }
 
-// beginsDowntime takes a sample that is a cause, or that of a dead line. A link that is down makes a hole in the line's levels whatever the cause.
+// beginsDowntime takes a sample that is a cause, or that of a dead line.
 func (d *Detector) beginsDowntime(line int, m *metric, one sample) bool {
-	if m.config.Measures == profile.Cause || m.config.CauseOf(one.value, m.worded) != "" || d.declaresCauses(line) {
-		return true
-	}
-	hasLevels := func(r ref) bool { return d.metrics[r.metric].isLevel() }
-	return m.role == linkState && slices.ContainsFunc(d.index[line].refs, hasLevels) && m.series.read(int(one.slot), &d.scratch.series).Reach >= justReached
+	return m.config.Measures == profile.Cause || m.config.CauseOf(one.value, m.worded) != "" || d.declaresCauses(line)
 }
 
 func (d *Detector) declaresCauses(line int) bool {
