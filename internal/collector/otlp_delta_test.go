@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -396,7 +397,7 @@ func TestDeltasThatStartAMomentLateAreCounted(t *testing.T) {
 
 // One sender restarts at each poll, and takes just one poll to do so. Its first delta has the device's whole total.
 // The other is of a line with a flood of errors, which must alert, and loses every second write.
-func TestLimitASenderOfDeltasWhoseRestartsKeepItsBeatLooksLikeAFloodOfErrors(t *testing.T) {
+func TestKnownIssueASenderOfDeltasWhoseRestartsKeepItsBeatLooksLikeAFloodOfErrors(t *testing.T) {
 	t.Parallel()
 	var writes [2][]string
 	for world, restarts := range []bool{true, false} {
@@ -414,7 +415,11 @@ func TestLimitASenderOfDeltasWhoseRestartsKeepItsBeatLooksLikeAFloodOfErrors(t *
 				writes[world] = append(writes[world], s.next())
 				s.deliver(writes[world][len(writes[world])-1])
 			}
-			wantStory(t, s.sent()[60:], 1, `.*A.*`)
+			if got := story(s.sent()[60:], 1); restarts {
+				knownbug.Shows(t, strings.Contains(got, "A"), "the healthy line reads %s", got)
+			} else {
+				wantLetters(t, got, `.*A.*`)
+			}
 		})
 	}
 	if !slices.Equal(writes[0], writes[1]) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -242,9 +243,10 @@ func TestASlowTotalOfAnyNameStopsAlertingOnceALineHasCountedPastOne(t *testing.T
 	b.quiet(2*windowsADay, s)
 }
 
-func TestLimitTheFirstStepOfATotalWithNoTellingNameAlerts(t *testing.T) {
+func TestKnownIssueTheFirstStepOfATotalWithNoTellingNameAlerts(t *testing.T) {
 	t.Parallel()
 	var samples [2][]float64
+	var alerts [2]int
 	for world, value := range []func(second int) float64{
 		func(second int) float64 { return float64(second / 3000) }, // a healthy total
 		func(second int) float64 { return oneIf(second >= 3000) },  // the flag of an alarm, which must alert
@@ -252,8 +254,12 @@ func TestLimitTheFirstStepOfATotalWithNoTellingNameAlerts(t *testing.T) {
 		b := newBench(t, 40, Config{})
 		s := recorded(polled(with(func(_, second int) float64 { return value(second) }, constant(0))), &samples[world])
 		b.quiet(300, s)
-		b.within(10, s)
+		alerts[world] = b.alertsOf(10, s)
 	}
+	if alerts[1] == 0 {
+		t.Error("the flag does not alert")
+	}
+	knownbug.Shows(t, alerts[0] > 0, "a healthy total alerts in %d windows after its first step", alerts[0])
 	if !slices.Equal(samples[0], samples[1]) {
 		t.Error("the total and the flag gave different samples")
 	}

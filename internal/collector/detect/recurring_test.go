@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -32,8 +33,8 @@ func TestAnAlertForSparseErrorsEndsWithItsLastBurst(t *testing.T) {
 
 // One line has a burst in exactly every fourth poll, and is repaired just after one. The other has a steady flood, which goes on,
 // and its device refreshes the total every 40 s. Both send the same samples until the next refresh, and both alert.
-// Blind would be wrong for the flood. Polled once a refresh, it alerts in every window, and quicker polls may not take three quarters of those away.
-func TestLimitBurstsOnAnExactBeatAlertUntilTheNextIsDue(t *testing.T) {
+// Both could be blind between refreshes. That would cost the flood three quarters of the alerts that it has when it is polled once a refresh.
+func TestKnownIssueBurstsOnAnExactBeatAlertUntilTheNextIsDue(t *testing.T) {
 	t.Parallel()
 	const begins, repaired = 4000, 8000
 	bursts := func(second int) float64 { return float64(30 * ((min(max(second, begins), repaired) - begins) / 40)) }
@@ -54,6 +55,7 @@ func TestLimitBurstsOnAnExactBeatAlertUntilTheNextIsDue(t *testing.T) {
 	if !slices.Equal(sent[0], sent[1]) {
 		t.Fatal("the worlds differ before the next refresh")
 	}
+	knownbug.Shows(t, alerts[0] > 0, "the repaired line alerts in %d of 3 windows", alerts[0])
 	if alerts[1] < 3 {
 		t.Errorf("the flood alerts in %d of 3 windows between refreshes", alerts[1])
 	}

@@ -1,6 +1,10 @@
 package detect
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
 
 // A pause in the loss gives the same samples as a repair, so the line is blind until the pause is too long for chance.
 func TestAnAlertForPartialLossEndsWithItsRepair(t *testing.T) {
@@ -64,13 +68,15 @@ func TestLimitAnAlertOutlastsItsRepairUntilTheNextProbe(t *testing.T) {
 }
 
 // Two outages are seven minutes apart. A line that is then repaired for good must be healthy, and one that will fail again should not be.
-func TestLimitALineReadsHealthyBetweenOutagesUntilItsThird(t *testing.T) {
+func TestKnownIssueALineReadsHealthyBetweenOutagesUntilItsThird(t *testing.T) {
 	const first, period, lasts = 200, 510, 100
 	flapping := func(second int) bool { return second < first || (second-first)%period >= lasts }
 	mended := func(second int) bool { return flapping(second) || second >= first+2*period }
-	if p := twoWorlds(t, 10, (first+2*period)/10, mended, flapping); p[0] != 1 || p[1] != p[0] {
-		t.Errorf("before the third outage, the repaired line has p = %g, and the flapping one %g", p[0], p[1])
+	p := twoWorlds(t, 10, (first+2*period)/10, mended, flapping)
+	if p[0] != 1 {
+		t.Errorf("before the third outage, the repaired line has p = %g", p[0])
 	}
+	knownbug.Shows(t, p[1] == 1, "before its third outage, a flapping line has p = %g", p[1])
 	b := newProbes(t, 20)
 	up, down := every(10, constant(1)), every(10, with(constant(0), constant(1)))
 	b.quiet(20, up)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -44,13 +45,14 @@ func (w worlds) wantAlertInBoth(t *testing.T, turns int) {
 		t.Errorf("the fault has p = %g", p)
 	}
 	benches[1].alerting(12*360, signals[1])
-	benches[0].alertsOf(12*360, signals[0])
+	alerts := benches[0].alertsOf(12*360, signals[0])
+	knownbug.Shows(t, alerts > 0, "the healthy line alerts in %d windows after it has turned back", alerts)
 	benches[0].quiet(windowsADay, signals[0]) // Its next swing is known.
 }
 
 // A load trebles within a few hours of its first day. It is a busy evening, or a fault that stays.
 // A decay of that speed must alert three tolerances from where it began, which is long before the evening's height.
-func TestLimitTheFirstSwingOfAQuickCycleAlerts(t *testing.T) {
+func TestKnownIssueTheFirstSwingOfAQuickCycleAlerts(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	evening := func(hour float64) float64 { return 10 + 20*math.Exp(-math.Pow((math.Mod(hour, 24)-12)/2.5, 2)) }
@@ -60,7 +62,7 @@ func TestLimitTheFirstSwingOfAQuickCycleAlerts(t *testing.T) {
 
 // A delay that was steady for a day more than doubles in the next twelve hours. It is a new daily cycle, or a decay that stays.
 // Such a decay must alert, as in TestADecayDoesNotWaitIfAWholeDayHasShownNoCycle. One that waited might be repaired unreported.
-func TestLimitACycleThatBeginsOnItsSecondDayAlerts(t *testing.T) {
+func TestKnownIssueACycleThatBeginsOnItsSecondDayAlerts(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	cycle := func(hour float64) float64 { return 20 + 30*math.Pow(math.Sin(math.Pi*max(hour-26, 0)/24), 2) }
