@@ -91,9 +91,13 @@ func (d *Detector) markFollowed(tested [][]sample) (found bool) {
 	return found
 }
 
-// beginsDowntime takes a sample that is a cause, or that of a dead line.
+// beginsDowntime takes a sample that is a cause, or that of a dead line. A link that is down makes a hole in the line's levels whatever the cause.
 func (d *Detector) beginsDowntime(line int, m *metric, one sample) bool {
-	return m.config.Measures == profile.Cause || m.config.CauseOf(one.value, m.worded) != "" || d.declaresCauses(line)
+	if m.config.Measures == profile.Cause || m.config.CauseOf(one.value, m.worded) != "" || d.declaresCauses(line) {
+		return true
+	}
+	hasLevels := func(r ref) bool { return d.metrics[r.metric].isLevel() }
+	return m.role == linkState && slices.ContainsFunc(d.index[line].refs, hasLevels) && m.series.read(int(one.slot), &d.scratch.series).Reach >= justReached
 }
 
 func (d *Detector) declaresCauses(line int) bool {

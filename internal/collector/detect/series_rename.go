@@ -44,6 +44,10 @@ func (m *metric) continues(slot, as int32, siblings []ref, end int64) bool {
 		sole := !another(func(other *series, current bool) bool { return current || !other.Retired })
 		backWell := sole && follows && !s.unlike(m, now, was.Level) && !o.rare().Rivalled
 		goesOn = same && its.Began > s.HeldSince || backWell
+	case s.Passed && follows: // It stopped while its line was down, and took no fault from that.
+		sole := !another(func(other *series, current bool) bool { return current || !other.Retired })
+		stillDown := m.role != noRole && heir.Reach == unreached
+		goesOn = stillDown || sole && !s.unlike(m, now, was.Level) && !o.rare().Rivalled
 	case follows && its.Source.Renumbers(*o.Source.Identity) && m.role == noRole && !m.errors() && !s.Reader.Counter && s.works(m):
 		// The heir must be well within its tolerance, or the two be all that is left once the others have paired off.
 		left := heir.Baseline.Age > 1 && heir.Baseline.Age < WarmUp &&
@@ -88,6 +92,7 @@ func (s *series) passTo(heir *series) {
 	own := *heir
 	*heir = *s
 	heir.Selector, heir.Reader, heir.Until, heir.late = own.Selector, own.Reader, own.Until, own.late
+	heir.Passed, heir.PassedValue = own.Passed, own.PassedValue
 	s.forget()
 }
 

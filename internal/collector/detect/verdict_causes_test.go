@@ -348,7 +348,7 @@ func TestNoReadingIsUnknownOnlyWhileAStateShowsTheLineUp(t *testing.T) {
 func TestAnAlertForACutEndsWithItsStateThoughItsLightIsPolledLater(t *testing.T) {
 	t.Parallel()
 	light := polledAs(slowLight.metric, 30, "uc", -2000, math.MaxInt32)
-	for name, pollers := range map[string][]causePoller{"with a cause": {light, huaweiUp, huaweiWhy}} {
+	for name, pollers := range map[string][]causePoller{"with a cause": {light, huaweiUp, huaweiWhy}, "without": {light, huaweiUp}} {
 		if got := tellCauses("uccccccccccuuuuuuuuuu", pollers...); !regexp.MustCompile(`^\.{9}[wSA]{60}\.+$`).MatchString(got) {
 			t.Errorf("%s: %s", name, got)
 		}
