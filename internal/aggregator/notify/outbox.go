@@ -76,7 +76,7 @@ func (p *planner) plan(s *standing, before []state.Notice) (notices []state.Noti
 
 func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 	l := noticeLabels(p.cluster, s.ID, n)
-	n = p.witness(s, n)
+	n = p.witness(s, n, l)
 	away, tried := p.turnedAway[l]
 	unwitnessed := len(n.Witnesses) == 0 && len(p.reports) == 0
 	switch {
@@ -111,8 +111,7 @@ func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 }
 
 // witness takes in what the runs of Alertmanager have had of a notice.
-func (p *planner) witness(s *standing, n state.Notice) state.Notice {
-	l := noticeLabels(p.cluster, s.ID, n)
+func (p *planner) witness(s *standing, n state.Notice, l labels) state.Notice {
 	if !n.Followed && len(n.Witnesses) > 0 { // It may have rung before a silence. One more ring is better than no end.
 		n.Heard = true
 	}
@@ -120,7 +119,7 @@ func (p *planner) witness(s *standing, n state.Notice) state.Notice {
 	for _, r := range p.reports {
 		reach, listed := r.reach[l]
 		n.Heard = n.Heard || reach.rings
-		n = p.followRoutes(r, s, n)
+		n = p.followRoutes(r, s, n, l)
 		switch witness := slices.Contains(n.Witnesses, r.run); {
 		case n.State == state.NoticeEnding && listed && !reach.ends && n.Heard: // It will not pass this end on, so it neither stays a witness nor becomes one.
 			n.Witnesses = slices.DeleteFunc(slices.Clone(n.Witnesses), func(run string) bool { return run == r.run })
@@ -147,8 +146,10 @@ func withWitness(witnesses []string, run string) []string {
 
 // followRoutes notes which routes hear a notice. One that was muted at its end is sent another after those hours.
 // The other routes pass that over, since they have nothing open. Only if that would not do does the notice fire first, which they hear too.
-func (p *planner) followRoutes(r report, s *standing, n state.Notice) state.Notice {
-	l := noticeLabels(p.cluster, s.ID, n)
+func (p *planner) followRoutes(r report, s *standing, n state.Notice, l labels) state.Notice {
+	if !r.routes.HasHours() {
+		return n
+	}
 	hearing := uint64(r.routes.Hearing(l.byName(), p.now))
 	switch {
 	case n.State == state.NoticeFiring && r.reach[l].rings:
@@ -191,8 +192,8 @@ func (p *planner) until(s *standing, n state.Notice) time.Time {
 
 // refused reports whether an Alertmanager has no room for a page among the alerts of its name.
 func (p *planner) refused(s *standing, n state.Notice) bool {
-	l := noticeLabels(p.cluster, s.ID, n)
-	return n.Severity == incident.Critical && n.Name == names[s.Kind] && slices.ContainsFunc(p.reports, func(r report) bool { return r.dropped[l] })
+	dropped := func(r report) bool { return len(r.dropped) > 0 && r.dropped[noticeLabels(p.cluster, s.ID, n)] }
+	return n.Severity == incident.Critical && n.Name == names[s.Kind] && slices.ContainsFunc(p.reports, dropped)
 }
 
 func (p *planner) begin(s *standing, severity incident.Severity, earlier []state.Notice) state.Notice {

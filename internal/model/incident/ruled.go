@@ -53,18 +53,21 @@ func (t *Tracker) pageByRules() {
 	t.sides(Fault, side.makeUpPortPages)
 	for _, rule := range t.policy.Page {
 		t.sides(Fault, func(s side) {
-			for _, g := range s.groupsFor(rule) {
-				s.pageFor(rule, g)
+			groups := s.groupsFor(rule)
+			pages := s.pagesOf(rule, groups)
+			for _, g := range groups {
+				s.pageFor(pages, g)
 			}
 		})
 	}
 }
 
 // pageFor moves a group to its page. A warning that is left with no line becomes part of that.
-func (s side) pageFor(rule PageRule, g *ruledGroup) {
-	page := s.formerPage(rule, g)
+func (s side) pageFor(pages *rulePages, g *ruledGroup) {
+	page := s.formerPage(pages, g)
 	if page == nil {
 		page = s.beginPage(g)
+		pages.add(page)
 	}
 	if page.State == Recovering && s.window-page.Since >= shortestHold {
 		page.note(EventSpread) // Its lines were well for long enough to resolve it.
@@ -94,9 +97,9 @@ func (c *tracked) endsWithItsLines() bool {
 
 // formerPage returns the page that a group continues or brings back, or nil. One value of a label has one page.
 // A label's lines go to the page that has had them, or to the one that the same outage of a place has just raised.
-func (s side) formerPage(rule PageRule, g *ruledGroup) (found *tracked) {
-	lines := linesOfParts(g.parts)
-	for _, c := range s.cases {
+func (s side) formerPage(pages *rulePages, g *ruledGroup) (found *tracked) {
+	rule, lines := pages.rule, linesOfParts(g.parts)
+	for _, c := range pages.candidates(g) {
 		if !c.Ruled || !s.owns(c) || !rule.gives(c.pagedLabel()) {
 			continue
 		}

@@ -51,3 +51,6 @@ func takersOfEnds(receivers []map[string]any) map[string]bool {
 	}
 	return takers
 }
+
+// HasHours reports whether the config has any muted or active hours. Without them, Hearing returns none.
+func (t *Tree) HasHours() bool { return t != nil && len(t.hours) > 0 }
