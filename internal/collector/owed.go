@@ -8,14 +8,12 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/feed"
-	"github.com/quorvet/quorvet/internal/collector/memory"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// A run that stops has confirmed samples of windows that it never reports. After a short stop they count in the next run's first window.
-// After a long one they are too old for that, so the next run owes those windows their reports.
+// A run that stops has confirmed samples of windows that it never reports. The next run owes those windows their reports, however short the stop was.
+// To count the samples in its own first window would split a fault between the members of a committee, which return at different times.
 
 // loggedWindows returns the paths of the last run's files of samples, by window.
 func (l *sampleLog) loggedWindows() map[int64][]string {
@@ -43,9 +41,8 @@ func (c *Collector) openFirstLocked(first int64) (owed []wire.Report) {
 		windows = append(windows, window)
 	}
 	slices.Sort(windows)
-	windows = slices.DeleteFunc(slices.Compact(windows), func(window int64) bool {
-		return window <= 0 || schedule.Start(first).Sub(schedule.Start(window)) <= detect.MaxDelay
-	})
+	windows = slices.DeleteFunc(slices.Compact(windows), func(window int64) bool { return window <= 0 || window >= first })
+	c.sampleLog.seal(first - 1)
 	for i, window := range append(windows, first) {
 		c.detector.Open(window, schedule.Lag)
 		if i == 0 {
@@ -54,11 +51,10 @@ func (c *Collector) openFirstLocked(first int64) (owed []wire.Report) {
 		if window == first {
 			break
 		}
-		c.sampleLog.drop(window)
 		for _, path := range logged[window] {
 			readSamples(path, c.observeLoggedLocked)
 		}
-		if report, found := c.clearFaultsLocked(window); found {
+		if report, found := c.outliersLocked(window); found {
 			owed = append(owed, report)
 		}
 	}
@@ -73,13 +69,14 @@ func (c *Collector) observeLoggedLocked(samples []feed.Sample) {
 	}
 }
 
-// clearFaultsLocked closes a window of which the collector saw only a part. So it passes no line.
-func (c *Collector) clearFaultsLocked(window int64) (_ wire.Report, found bool) {
+// outliersLocked closes a window of which the collector saw only a part. So it passes no line.
+func (c *Collector) outliersLocked(window int64) (_ wire.Report, found bool) {
 	news := c.newsFor(window)
 	values := c.memory.Withhold(window, c.detector.Seal(window), c.lineTable.index, c.lineTable.cut(), news)
 	values = slices.Clone(c.withFindingsLocked(values))
+	cut := c.lineTable.cut()
 	for line, p := range values {
-		if !memory.ClearFault(p) {
+		if p > cut {
 			values[line] = math.NaN()
 		}
 	}
@@ -101,4 +98,13 @@ func (c *Collector) sendOwed(reports []wire.Report) {
 		c.uplink.SendOwed(report, c.probed(report.Window))
 	}
 	c.uplink.OwesNothing()
+	c.dropSamplesOnceSpooled()
+}
+
+// dropSamplesOnceSpooled follows the reports of all sealed windows. Until those are on the disk, only the samples could bring their faults through a crash.
+func (c *Collector) dropSamplesOnceSpooled() {
+	if c.sampleLog != nil {
+		sealed := c.sampleLog.lastSealed()
+		c.uplink.AfterSpool(func() { c.sampleLog.drop(sealed) })
+	}
 }

@@ -21,7 +21,7 @@ func (c *Collector) report(window int64) {
 		c.keepReasons()
 	}
 	c.stateLog.keepSoon()
-	c.sampleLog.drop(window)
+	c.dropSamplesOnceSpooled()
 }
 
 // reportNoData reports on a window that is not tested, so that the cluster does not wait for it.
@@ -55,6 +55,7 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	began := time.Now()
+	c.sampleLog.seal(window)
 	values, news := c.detector.Seal(window), c.newsFor(window)
 	values = c.memory.Withhold(window, values, c.lineTable.index, c.lineTable.cut(), news)
 	values = c.repeatBacklogsLocked(window, c.withholdBehind(values, behind), returning, news)

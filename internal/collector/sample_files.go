@@ -36,7 +36,7 @@ func (f *sampleFiles) makeFolder() error {
 	return errors.Join(os.MkdirAll(f.dir, 0o777), durable.SyncDir(filepath.Dir(f.dir)))
 }
 
-// write makes a cut's samples last, and deletes the files of windows that are reported. untidy is a failure that loses nothing.
+// write makes a cut's samples last, and deletes the files of windows that are dropped. untidy is a failure that loses nothing.
 func (f *sampleFiles) write(c cut, syncFile func(*os.File) error) (err, untidy error) {
 	for _, p := range c.samples {
 		err = errors.Join(err, f.writePiece(p, syncFile))
@@ -56,7 +56,7 @@ func (f *sampleFiles) write(c cut, syncFile func(*os.File) error) (err, untidy e
 	default:
 		f.relisted = c.names.file.Write(c.names.frames) || f.relisted
 	}
-	untidy = errors.Join(untidy, f.removeEnded(c.reported))
+	untidy = errors.Join(untidy, f.removeEnded(c.dropped))
 	if f.relisted { // A file that came back would have its faults reported twice.
 		listErr := durable.SyncDir(f.dir)
 		err, f.relisted = errors.Join(err, listErr), listErr != nil
@@ -87,9 +87,9 @@ func (f *sampleFiles) inherit(logged map[int64][]string) {
 	}
 }
 
-func (f *sampleFiles) removeEnded(reported int64) (err error) {
+func (f *sampleFiles) removeEnded(dropped int64) (err error) {
 	for window, paths := range f.ended {
-		if window > reported {
+		if window > dropped {
 			continue
 		}
 		for _, path := range paths {

@@ -32,6 +32,9 @@ const (
 type sampleLog struct {
 	dir string
 	due chan struct{}
+	// retake is done once, and leaves the last run's files in retaken.
+	retake  sync.Once
+	retaken map[int64][]string
 
 	mu    sync.Mutex
 	queue sampleQueue
@@ -39,8 +42,8 @@ type sampleLog struct {
 	findings []loggedRun
 	// added says that samples have come since the last round began.
 	added bool
-	// reported is the last window that needs its samples no more.
-	reported int64
+	// reported is the last window that takes no more samples, and dropped the last that needs its samples no more.
+	reported, dropped int64
 	// next is the round that will write the unwritten samples, and current the last that has begun. Either may be nil.
 	next, current *round
 	// losses counts the times that samples were left off the disk, and failure says why the last were.
@@ -180,15 +183,28 @@ func newSampleLog(d disk) *sampleLog {
 	return &sampleLog{dir: dir, queue: sampleQueue{dir: dir, open: map[int64]*windowQueue{}}, due: make(chan struct{}, 1), sync: (*os.File).Sync}
 }
 
-// drop lets go of the windows up to one.
-func (l *sampleLog) drop(reported int64) {
+// seal logs late samples under the next window from now on. The caller holds the collector's lock, under which the test does the same.
+func (l *sampleLog) seal(window int64) {
 	if l == nil {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.reported = reported
+	l.reported, l.dropped = window, min(l.dropped, window) // Time may have been set back.
 	l.keepFindingsLocked(l.findings)
+}
+
+func (l *sampleLog) lastSealed() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.reported
+}
+
+// drop lets go of the sealed windows up to one.
+func (l *sampleLog) drop(window int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dropped = max(l.dropped, min(window, l.reported))
 	l.wake()
 }
 
@@ -203,8 +219,8 @@ func (l *sampleLog) wake() {
 func (c *Collector) startSampleLog(ctx context.Context) (end func(saved bool) error) {
 	var keeping sync.WaitGroup
 	if c.sampleLog != nil {
-		retaken := c.retakeSamples()
-		keeping.Go(func() { c.sampleLog.keep(ctx, retaken, c.logger) })
+		c.retakeSamples()
+		keeping.Go(func() { c.sampleLog.keep(ctx, c.sampleLog.retaken, c.logger) })
 	}
 	return func(saved bool) error {
 		if keeping.Wait(); !saved || c.sampleLog == nil {
@@ -215,11 +231,11 @@ func (c *Collector) startSampleLog(ctx context.Context) (end func(saved bool) er
 }
 
 // keep writes the samples until ctx ends. The last run's files go once the samples that were taken from them are written again.
-// If some found no room, in memory or on the disk, the files stay until their windows are reported.
+// If some found no room, or a report that it owed is not on the disk yet, the files stay until their windows are dropped.
 func (l *sampleLog) keep(ctx context.Context, retaken map[int64][]string, logger *slog.Logger) {
 	files, warning := newSampleFiles(l.dir), rate.Sometimes{Interval: time.Minute}
 	err := errors.Join(files.makeFolder(), l.write(files))
-	if err != nil || l.hasLost() {
+	if err != nil || l.hasLost() || l.awaitsSpool() {
 		files.inherit(retaken)
 	} else {
 		for _, path := range slices.Concat(slices.Collect(maps.Values(retaken))...) {
@@ -279,7 +295,7 @@ func (l *sampleLog) write(files *sampleFiles) error {
 	losses, findings := l.losses, l.findings
 	l.queueLocked(findings)
 	taken, syncFile := l.queue.cut(l.reported), l.sync
-	l.added, l.findings = false, nil
+	taken.dropped, l.added, l.findings = l.dropped, false, nil
 	l.current, l.next = cmp.Or(l.next, &round{done: make(chan struct{})}), nil
 	l.current.began = time.Now()
 	l.mu.Unlock()
@@ -298,22 +314,33 @@ func (l *sampleLog) write(files *sampleFiles) error {
 	return errors.Join(err, untidy)
 }
 
-// retakeSamples passes to the test what the last run had taken when it crashed, and returns its files.
-func (c *Collector) retakeSamples() map[int64][]string {
-	logged := c.sampleLog.loggedWindows()
-	for _, window := range slices.Sorted(maps.Keys(logged)) {
-		for _, path := range logged[window] {
-			if !c.sampleLog.hasReported(window) {
-				readSamples(path, func(samples []feed.Sample) {
-					c.mu.Lock()
-					samples = c.takeFindingsLocked(samples, true)
-					c.mu.Unlock()
-					loggingSink{c}.Take(samples, false, new(feed.Receipt))
-				})
+// retakeSamples passes to the test what the last run had taken for windows that are still open. Every caller waits until that is done.
+func (c *Collector) retakeSamples() {
+	l := c.sampleLog
+	l.retake.Do(func() {
+		l.retaken = l.loggedWindows()
+		for _, window := range slices.Sorted(maps.Keys(l.retaken)) {
+			if l.hasReported(window) {
+				continue
+			}
+			for _, path := range l.retaken[window] {
+				readSamples(path, c.retakeSome)
 			}
 		}
-	}
-	return logged
+	})
+}
+
+func (c *Collector) retakeSome(samples []feed.Sample) {
+	c.mu.Lock()
+	samples = c.takeFindingsLocked(samples, true)
+	c.mu.Unlock()
+	loggingSink{c}.Take(samples, false, new(feed.Receipt))
+}
+
+func (l *sampleLog) awaitsSpool() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.dropped < l.reported
 }
 
 func (l *sampleLog) hasLost() bool {

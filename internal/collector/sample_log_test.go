@@ -149,6 +149,7 @@ func TestNamesAreRenewedAndOutlastEverySampleThatUsesThem(t *testing.T) {
 	defer l.close()
 	named := map[string]bool{}
 	for open := int64(2); open < 3*namesLast; open++ {
+		l.seal(open - 2)
 		l.drop(open - 2)
 		l.add(new(feed.Receipt), loggedRun{open, 0, []feed.Sample{{Series: series, Value: 1}}}, loggedRun{open - 1, 0, []feed.Sample{{Series: series, Value: 10}}})
 		must.Do(l.write(files))

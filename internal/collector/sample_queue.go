@@ -39,9 +39,9 @@ type windowQueue struct {
 
 // A cut is what one round takes from the queue to the disk.
 type cut struct {
-	reported int64
-	samples  []piece
-	names    piece
+	dropped int64 // the last window whose files may go
+	samples []piece
+	names   piece
 	// syncsNames is set once a window. The file then has so many.
 	syncsNames bool
 	listed     uint32
@@ -105,7 +105,7 @@ func (q *sampleQueue) newFile(prefix any) *samplefile.File {
 
 // cut takes all that waits, and ends the files of the windows that are reported.
 func (q *sampleQueue) cut(reported int64) cut {
-	c := cut{reported: reported}
+	var c cut
 	if q.names == nil {
 		return c
 	}

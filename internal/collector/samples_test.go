@@ -3,6 +3,7 @@ package collector
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,13 +58,18 @@ func TestSamplesThatWaitAtACleanStopAreTested(t *testing.T) {
 				b := newBench(t, data, a)
 				b.linksUp(10)
 				b.link(1, 2, 0)
+				own := a.Schedule().At(b.now())
 				b.stop()
 				if code := b.write("port,line=L0 oper_status=2"); code != http.StatusServiceUnavailable {
 					t.Errorf("a write after the last save got %d", code)
 				}
 				time.Sleep(c.down)
 				b = newBench(t, data, a)
-				wantLetters(t, b.linksUp(12), `\.*A[^A]*\.`)
+				b.linksUp(12)
+				wantStory(t, b.sent(), 1, `\.*A[^A]*\.`)
+				if at := strings.Index(story(b.sent(), 1), "A"); at >= 0 && b.sent()[at].Window != own {
+					t.Errorf("a fault of window %d is reported in %d", own, b.sent()[at].Window)
+				}
 				wantStory(t, b.sent(), 0, `[^A]*`)
 			})
 		})

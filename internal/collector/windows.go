@@ -39,14 +39,25 @@ var chores = []chore{
 // reportWindows starts with the first window still open. An earlier one may
 // have been reported by this collector's last run, and has no samples in this one.
 func (c *Collector) reportWindows(ctx context.Context) error {
-	for {
-		first := c.schedule().LastClosed(c.now()) + 1
+	for first := c.resume(); ; first = c.schedule().LastClosed(c.now()) + 1 {
 		c.rewind(first)
 		if err := c.reportFrom(ctx, first); !errors.Is(err, errSetBack) {
 			return err
 		}
 		c.logger.Warn(errSetBack.Error())
+		c.mu.Lock()
+		c.readings = nil // They are dated by the old time.
+		c.mu.Unlock()
 	}
+}
+
+// resume returns the run's first window, once that has the last run's samples. It may have closed meanwhile, but they must count in no other.
+func (c *Collector) resume() int64 {
+	if c.sampleLog == nil {
+		return c.schedule().LastClosed(c.now()) + 1
+	}
+	c.retakeSamples()
+	return min(c.sampleLog.lastSealed(), c.schedule().LastClosed(c.now())) + 1
 }
 
 // errSetBack says that the cluster's time has gone back by over a minute, as a restore can make it, or is not what the collector guessed at its start.
@@ -57,7 +68,8 @@ func (c *Collector) rewind(window int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.detector.Open(window, c.lineTable.assignment.Schedule().Lag)
-	c.readings, c.running = nil, c.now()
+	c.sampleLog.seal(window - 1)
+	c.running = c.now()
 	c.memory.Rewind(window, c.running)
 	c.takeEarlyStates()
 }

@@ -143,12 +143,14 @@ func (u *Uplink) keepSpool(ctx context.Context) {
 			stopping = true
 		case <-u.spool.due:
 		}
+		passed := u.spooling.beginPass()
 		reports := u.spoolable(stopping)
 		unarchived := u.mirrorArchive()
 		u.keepUnarchived(reports)
 		if err := errors.Join(unarchived, u.spool.mirror(reports)); err != nil {
 			warning.Do(func() { u.config.Logger.Error("cannot save the reports that the cluster still needs", "error", err) })
 		}
+		passed() // After a failure too: on a full disk, what the caller then deletes makes room for the next pass.
 	}
 }
 

@@ -79,6 +79,7 @@ type Uplink struct {
 	clock      clock
 	tipping    tipping
 	spool      spool
+	spooling   spooling
 	assignment atomic.Pointer[wire.Assignment]
 	refused    atomic.Uint64
 	received   atomic.Uint64 // frames other than requests and refusals, on all links
@@ -221,6 +222,7 @@ func (u *Uplink) Run(ctx context.Context) {
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	if u.config.Spool != "" {
+		u.spooling.start()
 		links.Go(func() { u.keepSpool(ctx) })
 	}
 	if u.config.AssignmentFile != "" {
@@ -327,7 +329,15 @@ func (u *Uplink) prepare(report wire.Report, silences Silences) (send func(), wa
 			p.blamed = blame(a.For(report.Window), report, silences.Began, u.heardOfAddresses())
 		}
 	}
-	return func() { u.submit(p) }, wait
+	if !p.spoolAt.IsZero() {
+		return func() { u.submit(p) }, wait
+	}
+	submitted := u.spooling.expect()
+	return func() {
+		u.submit(p)
+		submitted()
+		u.spool.wake()
+	}, wait
 }
 
 func (u *Uplink) submit(report *pending) {
