@@ -86,8 +86,9 @@ type Collector struct {
 	memory     *memory.Memory
 	running    time.Time // since when, by the cluster's time
 	readings   []reading
-	found      map[string]finding // by line
-	refound    map[int]bool       // the lines whose verdicts in the last window are those findings
+	lateFaults map[string]lateFault // by line
+	found      map[string]finding   // by line
+	refound    map[int]bool         // the lines whose verdicts in the last window are those findings
 	skew       skew
 	stamps     stamps
 	generation int32 // grows whenever the lines or the metric config change

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -82,20 +84,30 @@ func (b *bench) storyOfAPollerThatFallsBehind(onTimeFor, faultyFor int) string {
 	return got[len(got)-25:]
 }
 
-func TestAnAlertDoesNotOutlastItsFaultBehindAPollerThatFallsAWindowBehind(t *testing.T) {
+func TestAFaultAlertsThroughoutBehindAPollerThatFallsAWindowBehind(t *testing.T) {
 	lengthy.Test(t)
 	type fault struct {
 		onTimeFor, faultyFor int
 		want                 string
 	}
 	eachCase(t, map[string]fault{
-		"it falls behind during the fault": {35, 50, `.A{3}\?{2}[.?]+`},
-		"it fell behind before":            {-25, 40, `.{2}A{2}[.?]+`},
-		"it stays behind":                  {35, 250, `.A{3}\?{12}A+`},
+		"it falls behind during the fault": {35, 50, `.A{5,6}[.?]+`},
+		"it fell behind before":            {-25, 40, `.{2}A{3,4}[.?]+`},
+		"it stays behind":                  {35, 250, `.A+`},
 	}, func(t *testing.T, _ string, c fault) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		wantLetters(t, b.storyOfAPollerThatFallsBehind(c.onTimeFor, c.faultyFor), c.want)
 	})
+}
+
+// To call the line blind in such windows lost whole faults: see journal/feeds-that-fall-behind.md.
+func TestKnownIssueAnAlertOutlastsItsFaultByItsFeedsLag(t *testing.T) {
+	lengthy.Test(t)
+	var got string
+	synctest.Test(t, func(t *testing.T) {
+		got = newBench(t, "", assignment(0, names(0, 1))).storyOfAPollerThatFallsBehind(35, 50)
+	})
+	knownbug.Shows(t, strings.LastIndex(got, "A") >= 5, "a line alerts in a window after its repair")
 }
 
 // The poller is cut off just before the repair, and then delivers all that it has.

@@ -38,15 +38,13 @@ type relayFeed struct {
 	// latest is only used by adopt. unsaved holds any that is not on the disk yet.
 	latest  storedSeats
 	unsaved chan storedSeats
-	// backlogged needs the collector's lock.
-	backlogged map[string]backloggedFault
 }
 
 func (c *Collector) newRelayFeed() (*relayFeed, error) {
 	credentials, _ := c.config.Uplink.Credentials.(*identity.Credentials) // A simulation's stand-in is never given a relay.
 	stored, err := readJSON[storedSeats](c.disk, seatsFile, seatsVersion)
 	subscriber := relayed.New(relayed.Config{Host: relayHost{kafkaHost{c}}, Credentials: credentials, Window: c.config.Window, Logger: c.logger, Dial: new(net.Dialer).DialContext})
-	return &relayFeed{subscriber, stored, make(chan storedSeats, 1), map[string]backloggedFault{}}, c.disk.setAside(seatsFile, err, c.logger)
+	return &relayFeed{subscriber, stored, make(chan storedSeats, 1)}, c.disk.setAside(seatsFile, err, c.logger)
 }
 
 // relayHost is a [relayed.Host].

@@ -58,7 +58,7 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	c.sampleLog.seal(window)
 	values, news := c.detector.Seal(window), c.newsFor(window)
 	values = c.memory.Withhold(window, values, c.lineTable.index, c.lineTable.cut(), news)
-	values = c.repeatBacklogsLocked(window, c.withholdBehind(values, behind), returning, news)
+	values = c.repeatLateFaultsLocked(window, c.withholdBehind(values, behind), returning, news)
 	if len(sought) > 0 {
 		values = c.withholdHealthLocked(values, maps.Keys(sought))
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -121,6 +122,21 @@ func TestAWriteIsConfirmedOnlyOnceItIsSynced(t *testing.T) {
 	})
 }
 
+// Each sync is quick. But a write is confirmed only after one, so a poller that waits for each answer falls further behind in every window.
+func TestKnownIssueAPollerThatWritesOneSampleAtATimeFallsBehind(t *testing.T) {
+	data, took := t.TempDir(), time.Duration(0)
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, data, assignment(0, names(0, 1)))
+		b.onSync(func(*os.File) error { time.Sleep(20 * time.Millisecond); return nil })
+		began := time.Now()
+		for value := range 100 {
+			b.write("noise,line=L0 db=%d", value)
+		}
+		took = time.Since(began)
+	})
+	knownbug.Shows(t, took > time.Second, "one second's samples take longer than that to write")
+}
+
 func TestAllOfAVeryLargeWriteIsLogged(t *testing.T) {
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -170,6 +186,24 @@ func TestNamesAreRenewedAndOutlastEverySampleThatUsesThem(t *testing.T) {
 	}
 	if len(named) != 3 {
 		t.Errorf("there were %d files of names", len(named))
+	}
+}
+
+func TestASealedWindowKeepsItsSamplesUntilItIsDroppedAndTakesNoMore(t *testing.T) {
+	l, files := newBareLog(t.TempDir())
+	defer l.close()
+	ofFirst := loggedRun{1, 0, []feed.Sample{{Series: &feed.Series{Subject: new(feed.Subject), Name: new(feed.Name)}}}}
+	l.add(new(feed.Receipt), ofFirst)
+	l.seal(1)
+	l.add(new(feed.Receipt), ofFirst)
+	must.Do(l.write(files))
+	if logged := l.loggedWindows(); len(logged[1]) != 1 || len(logged[2]) != 1 {
+		t.Errorf("once it is sealed, the files are %v", logged)
+	}
+	l.drop(1)
+	must.Do(l.write(files))
+	if logged := l.loggedWindows(); len(logged[1]) != 0 || len(logged[2]) != 1 {
+		t.Errorf("once it is dropped, the files are %v", logged)
 	}
 }
 

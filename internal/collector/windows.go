@@ -46,7 +46,7 @@ func (c *Collector) reportWindows(ctx context.Context) error {
 		}
 		c.logger.Warn(errSetBack.Error())
 		c.mu.Lock()
-		c.readings = nil // They are dated by the old time.
+		c.readings, c.lateFaults = nil, nil // They are dated by the old time.
 		c.mu.Unlock()
 	}
 }

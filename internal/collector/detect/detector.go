@@ -43,7 +43,7 @@
 //     times as long as ever before. The log says what to configure.
 //   - Where households' sessions are usual, a line shows only a fall to zero until it has had 360 polls or four hours.
 //   - A probe, link or delay that no line has had for a day is no longer awaited.
-//   - A sample that comes after newer ones can raise an alert, but not end one. A counter's is passed over.
+//   - A sample that comes after newer ones can raise an alert, but not end one.
 package detect
 
 import (

@@ -179,7 +179,7 @@ func TestEveryBatchOfBaselinesIsLoaded(t *testing.T) {
 		t.Fatal(err)
 	}
 	for slot, s := range b.metrics[0].series.all {
-		s.trace, s.timely = trace{}, timeliness{} // They are no part of a baseline.
+		s.trace = trace{} // It is no part of a baseline.
 		if loaded.total != b.total || !reflect.DeepEqual(loaded.metrics[0].at(int32(slot)), s) {
 			t.Fatal("the loaded baselines differ from those saved")
 		}

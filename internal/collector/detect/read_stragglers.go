@@ -9,7 +9,7 @@ import (
 // A straggler is a delayed sample that is older than one which its series has tested.
 // Stragglers are tested on a copy of the series, and add a test to the line's verdict in the window that they come in.
 // So they can raise an alert. Being old news, they end none and teach nothing.
-// A counter's add nothing, since its later totals include them.
+// A counter's are tested where they fill a gap: see read_holes.go.
 //
 // A sample that is sent again must not raise its alert twice. So a series keeps the times of its samples in windows that showed
 // any sign of trouble. To test the others again does no harm.
@@ -31,6 +31,27 @@ type lateVerdict struct {
 	p, value, expected float64
 }
 
+// noteLate keeps the worst verdict that a window's stragglers have given.
+func (s *series) noteLate(tested *series, at *moment) {
+	if end, p := at.start+at.length, float64(tested.P); s.late.end != end || p < s.late.p {
+		s.late = lateVerdict{end, p, tested.Value, tested.Expected}
+	}
+}
+
+// alertsLate reports whether a series alerts, in the window with some end, after a feed has brought it late samples.
+// The collector's own probes are no feed: no other member gets them.
+func (s *series) alertsLate(end int64) bool {
+	if !s.tookLate || s.Paced {
+		return false
+	}
+	return s.P > 0 && s.P <= alertAt || s.late.end == end && s.late.p <= alertAt
+}
+
+// FoundLate reports whether a line's alert in the last window may rest on samples that had missed their own.
+func (d *Detector) FoundLate(line int) bool {
+	return line < len(d.verdicts.lines) && d.verdicts.lines[line].foundLate
+}
+
 // step tests one window's samples, which are in time order, and learns from them.
 func (s *series) step(m *metric, samples []sample, at *moment, buffers *scratch) {
 	r := &s.Reader
@@ -47,6 +68,7 @@ func (s *series) step(m *metric, samples []sample, at *moment, buffers *scratch)
 	for len(samples) > 0 && at.timeOf(samples[0]) < s.numberedAt>>at.shift<<at.shift {
 		samples = samples[1:]
 	}
+	s.tookLate = len(samples) > 0 && at.timeOf(samples[0]) < at.start
 	old := 0
 	for old < len(samples) && r.LastTime != 0 && at.timeOf(samples[old]) <= r.LastTime {
 		old++
@@ -57,9 +79,9 @@ func (s *series) step(m *metric, samples []sample, at *moment, buffers *scratch)
 	if samples = samples[old:]; len(samples) == 0 {
 		return
 	}
+	s.noteHoles(samples, at)
 	zeros := r.zerosAfter(samples, at)
 	s.testNewest(m, s.testBeforeSilence(m, samples, at, buffers), at, buffers)
-	s.noteTimeliness(at)
 	if s.backUp(m, samples, at) {
 		s.Until = at.start + at.length
 	}
@@ -103,10 +125,10 @@ func (s *series) testBeforeSilence(m *metric, samples []sample, at *moment, buff
 	if after == 0 {
 		return samples
 	}
-	until, end := s.Until, at.start+at.length
+	until := s.Until
 	s.test(m, samples[:after], at, buffers)
-	if p := float64(s.P); p > 0 && p <= suspectAt && (s.late.end != end || p < s.late.p) {
-		s.late = lateVerdict{end, p, s.Value, s.Expected}
+	if s.P > 0 && s.P <= suspectAt {
+		s.noteLate(s, at)
 	}
 	s.Until = until
 	return samples[after:]
@@ -181,6 +203,7 @@ func (r *reader) noteTroubled(s *series, samples []sample, at *moment, buffers *
 func (s *series) testStragglers(m *metric, old []sample, at *moment, buffers *scratch) {
 	r := &s.Reader
 	if r.Counter {
+		s.fillHoles(m, old, at, buffers)
 		return
 	}
 	stragglers := slices.DeleteFunc(slices.Clone(old), func(one sample) bool {
@@ -195,7 +218,7 @@ func (s *series) testStragglers(m *metric, old []sample, at *moment, buffers *sc
 	trial, aside := *s, *at
 	trial.Reader.LastTime, aside.trial = at.timeOf(stragglers[0])-int64(r.Interval)-1, true
 	if trial.test(m, stragglers, &aside, buffers); trial.P > 0 && !trial.Reader.Counter {
-		s.late = lateVerdict{at.start + at.length, float64(trial.P), trial.Value, trial.Expected}
+		s.noteLate(&trial, at)
 	}
 	if !at.trial {
 		r.noteTroubled(&trial, stragglers, at, buffers)

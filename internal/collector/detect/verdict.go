@@ -30,6 +30,8 @@ type verdict struct {
 
 	restsUntil int64 // see verdict_rest.go
 
+	foundLate bool // see Detector.FoundLate
+
 	// several says that the line is in verdicts.others.
 	several bool
 }
@@ -136,6 +138,7 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		return
 	}
 	to.noteSent(id, m, s, end)
+	to.foundLate = to.foundLate || s.alertsLate(end)
 	if s.late.end == end {
 		v.count(line, cause{s.late.p, id, s.late.value, s.late.expected})
 	}
@@ -143,10 +146,6 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		return
 	}
 	p := s.tell()
-	if s.timely.outdated {
-		to.object(feedBehind, id)
-		return
-	}
 	// A weak alert may not be repeated between polls. A fault that an earlier poll found has not ended for that.
 	unrepeated := s.P <= alertAt && p > alertAt
 	if foundEarlier := s.HeldSince != 0 && float32(s.AlertedAt-s.HeldSince) >= s.Reader.Interval; unrepeated && foundEarlier {

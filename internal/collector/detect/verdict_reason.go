@@ -34,7 +34,6 @@ const (
 	errorsRisen
 	offOnABeat
 	restarting
-	feedBehind
 	probesLost
 	tooEarly
 	standbyComing
@@ -80,7 +79,6 @@ var reasons = [...]struct {
 	errorsRisen:    {6, "its errors come more often than they did: if it is well, accept the line"},
 	offOnABeat:     {6, "it is far off on an exact beat: if it is a table's rows, give each a label of its own. If it is a timed job, accept the line"},
 	restarting:     {6, "it restarts too often to give a rate"},
-	feedBehind:     {6, "it was faulty, and its samples are now over a window behind: give its poller and collector more processor time"},
 	unheard:        {5, "it has stopped answering, and the fault is not yet clear"},
 	probesLost:     {5, "it has lost some probes: either it was just repaired, or its modem limits pings and somebody else may be using them up"},
 	tooEarly:       {5, "it may be faulty, and it is too early to say"},

@@ -61,7 +61,7 @@ type series struct {
 	Told      bool    // P has been a window's verdict
 	Withheld  bool    // it may be faulty, but it is too early to say
 	Skipped   uint8   // windows in a row whose samples gave no value
-	timely    timeliness
+	tookLate  bool    // some of its last samples had missed their window
 	// Value and Expected are what the check with the least p-value saw, and what it looked for.
 	Value, Expected float64
 	// HeldSince is when the series began to alert, or 0 if it is not alerting.
@@ -109,6 +109,8 @@ type series struct {
 	// Passed says whether its last sample was of its line's time down, and PassedValue is what that read: see down_holes.go.
 	Passed      bool
 	PassedValue float64
+	// holes are a counter's: see read_holes.go.
+	holes holes
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
 	unwatched bool
 	// unplaced says that it has not been near its baseline since a long silence, in which it may have drifted: see drifted.

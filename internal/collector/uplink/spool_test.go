@@ -42,6 +42,24 @@ func TestReportsOutlastACrashInAnOutage(t *testing.T) {
 	})
 }
 
+func TestAfterSpoolWaitsForAStrongReportsFile(t *testing.T) {
+	scenario(t, func(c *cluster) { c.spool = t.TempDir() }, func(t *testing.T, c *cluster) {
+		c.kill(order...)
+		send, _ := c.uplink.Prepare(wire.Report{Epoch: 1, Window: 11, Report: fdr.Report{Lines: []uint32{3}, P: []fdr.P{fdr.Strong}}})
+		found := make(chan error, 1)
+		c.uplink.AfterSpool(func() {
+			_, err := os.Stat(filepath.Join(c.spool, "11"))
+			found <- err
+		})
+		c.uplink.spool.wake()
+		time.Sleep(time.Second) // A large report waits for its turn.
+		send()
+		if err := <-found; err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 // Lines fall silent in an outage, and the collector restarts. 4 s after the outage, most turn out to have new addresses.
 func TestASavedReportBlamesNoLineForItsOldAddress(t *testing.T) {
 	spool := t.TempDir()

@@ -17,10 +17,10 @@ func TestAFaultInARelaysBacklogIsRepeatedForTheMembersThatReturnLater(t *testing
 		defer b.mu.Unlock()
 		const clear = 1e-17
 		news := &memory.News{Told: true, Faulty: lineset.NewBitmap(3)}
-		b.repeatBacklogsLocked(1, []float64{clear, clear, clear}, []map[string]bool{{"L0": true, "L1": true}}, news)
+		b.repeatLateFaultsLocked(1, []float64{clear, clear, clear}, []map[string]bool{{"L0": true, "L1": true}}, news)
 		news.Faulty.Add(1) // Most members had that one in time. The last line has no relay.
 		for window, want := range [][3]float64{{clear, 1, 1}, {1, 1, 1}} {
-			if got := b.repeatBacklogsLocked(int64(2+window), []float64{1, 1, 1}, nil, news); [3]float64(got) != want {
+			if got := b.repeatLateFaultsLocked(int64(2+window), []float64{1, 1, 1}, nil, news); [3]float64(got) != want {
 				t.Errorf("%d windows later it reports %v", 1+window, got)
 			}
 		}
