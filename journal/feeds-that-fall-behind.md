@@ -2,6 +2,8 @@
 
 ## On a starved fleet
 
+This rule was later [withdrawn](one-window-for-a-late-fault.md), since it lost whole faults.
+
 **Problem.** With too little processor time, alerts outlasted their faults, though [late samples](wrong-answers-closed.md#late-samples) were already tested apart.
 A build that logged each member's newest sample beside its p-value traced all ten false alerts of one run (seed 6021). For each, nearly every member had no sample of the window. They were polled each second, and were 10 to 25 s behind.
 
