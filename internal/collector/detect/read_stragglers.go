@@ -9,7 +9,7 @@ import (
 // A straggler is a delayed sample that is older than one which its series has tested.
 // Stragglers are tested on a copy of the series, and add a test to the line's verdict in the window that they come in.
 // So they can raise an alert. Being old news, they end none and teach nothing.
-// A counter's are tested where they fill a gap: see read_holes.go.
+// A counter's are tested where they fill a gap: see read_backfill.go.
 //
 // A sample that is sent again must not raise its alert twice. So a series keeps the times of its samples in windows that showed
 // any sign of trouble. To test the others again does no harm.
@@ -79,7 +79,7 @@ func (s *series) step(m *metric, samples []sample, at *moment, buffers *scratch)
 	if samples = samples[old:]; len(samples) == 0 {
 		return
 	}
-	s.noteHoles(samples, at)
+	s.noteGaps(samples, at)
 	zeros := r.zerosAfter(samples, at)
 	s.testNewest(m, s.testBeforeSilence(m, samples, at, buffers), at, buffers)
 	if s.backUp(m, samples, at) {
@@ -203,7 +203,7 @@ func (r *reader) noteTroubled(s *series, samples []sample, at *moment, buffers *
 func (s *series) testStragglers(m *metric, old []sample, at *moment, buffers *scratch) {
 	r := &s.Reader
 	if r.Counter {
-		s.fillHoles(m, old, at, buffers)
+		s.fillGaps(m, old, at, buffers)
 		return
 	}
 	stragglers := slices.DeleteFunc(slices.Clone(old), func(one sample) bool {

@@ -109,8 +109,8 @@ type series struct {
 	// Passed says whether its last sample was of its line's time down, and PassedValue is what that read: see down_holes.go.
 	Passed      bool
 	PassedValue float64
-	// holes are a counter's: see read_holes.go.
-	holes holes
+	// See read_backfill.go.
+	gaps counterGaps
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
 	unwatched bool
 	// unplaced says that it has not been near its baseline since a long silence, in which it may have drifted: see drifted.
