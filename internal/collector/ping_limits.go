@@ -13,7 +13,7 @@ import (
 
 const (
 	pingLimitsFile    = "ping_limits.json"
-	pingLimitsVersion = 1
+	pingLimitsVersion = 2 // Version 1 lacks only which modems count their answers.
 	savePingLimits    = time.Minute
 )
 

@@ -24,7 +24,7 @@ func hostOn(b *bench) (*probeHost, []probe.Target) {
 
 func TestModemsLimitsOutliveARestartAndADamagedFileStopsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		data, learnt := t.TempDir(), probe.Learnt{Rate: 4.75, At: 1e9}
+		data, learnt := t.TempDir(), probe.Learnt{Rate: 4.75, At: 1e9, Counts: 1}
 		b := newBenchOn(t, data, nil)
 		h, _ := hostOn(b)
 		h.Learn("L3", learnt)
@@ -33,6 +33,10 @@ func TestModemsLimitsOutliveARestartAndADamagedFileStopsNothing(t *testing.T) {
 		h.limits.keep(ended, b.Collector)
 		if _, targets := hostOn(b); targets[3].Learnt != learnt || targets[4].Learnt != (probe.Learnt{}) {
 			t.Errorf("after a restart: %+v", targets[3:5])
+		}
+		must.Do(os.WriteFile(filepath.Join(data, pingLimitsFile), []byte(`{"version":1,"lines":{"L3":{"rate":25,"at":7}}}`), 0o600))
+		if _, targets := hostOn(b); targets[3].Learnt != (probe.Learnt{Rate: 25, At: 7}) {
+			t.Errorf("from the file of version 1: %+v", targets[3])
 		}
 		must.Do(os.WriteFile(filepath.Join(data, pingLimitsFile), []byte(`{"version":1,"lines":{"L3":{"rate":25},`), 0o600))
 		if _, targets := hostOn(b); targets[3].Learnt != (probe.Learnt{}) {

@@ -238,17 +238,6 @@ func TestEscortsDoNotKeepAPeriodicModemBlind(t *testing.T) {
 	}
 }
 
-// Trains and volleys take a modem to earn its answers evenly, and a member goes quiet only after two silences.
-func TestKnownIssueAModemThatCountsItsAnswersOverALongPeriodAlerts(t *testing.T) {
-	t.Parallel()
-	for rate, answers := range map[float64]float64{5: 25, 1: 60} {
-		run := periodicRun(3, rate, answers)
-		tally(run, 5*time.Minute)
-		alerts := tally(run, 5*time.Minute)[Alert]
-		knownbug.Shows(t, alerts > 0, "%g answers in each %g s: %d alerts on healthy lines", answers, answers/rate, alerts)
-	}
-}
-
 // With a stated limit, a flood this small alerts on only a quarter of the seeds.
 func TestKnownIssueAFloodOfPingsMakesALimitedModemLookDead(t *testing.T) {
 	t.Parallel()

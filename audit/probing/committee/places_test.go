@@ -39,6 +39,18 @@ func TestAPortsLossIsFoundSoonAndEndsWithIt(t *testing.T) {
 	}
 }
 
+// Extra pings keep within what a train has shown a modem to answer in a minute.
+func TestKnownIssueAPortsSlightLossIsFoundAndEndedLateWithoutStatedLimits(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for loss, within := range map[float64]float64{0.1: 45, 0.05: 85} {
+		s := portStory(1, access.Habits{OffEvery: 12 * time.Hour}, Liars{})
+		s.Loss, s.Lasts, s.After = loss, 5*time.Minute, 3*time.Minute
+		o := s.Run()
+		knownbug.Shows(t, o.Found > within || o.Overhang > 45, "loss of %v is found after %v s, and its alert outlasts it by %v s", loss, o.Found, o.Overhang)
+	}
+}
+
 func TestLiarsCannotFrameAHealthyPortOrLoadItsLines(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
@@ -76,10 +88,19 @@ func harm(lines []access.Line, fault access.Fault) {
 
 func TestFollowingAPortKeepsWithinEachModemsLimit(t *testing.T) {
 	t.Parallel()
+	if !followPort(t, 1, 5, 10, 50) {
+		t.Error("the port was never followed")
+	}
+	followPort(t, 1, 5, 15, 23) // These take no part in the port's test, but get volleys.
+}
+
+// followPort gives slight loss to a port whose modems have some stated limits. It reports whether any line got over 15 pings a second.
+func followPort(t *testing.T, limits ...float64) bool {
+	t.Helper()
 	s := portStory(3, access.Habits{}, Liars{})
 	s.StateLimits, s.Measured = true, false
 	for i := range 48 {
-		s.Lines[i].Modem = access.Modem{Rate: []float64{1, 5, 10, 50}[i%4], Burst: 5}
+		s.Lines[i].Modem = access.Modem{Rate: limits[i%len(limits)], Burst: 5}
 	}
 	harm(s.Lines[:48], access.Fault{From: s.Warm, Until: math.MaxInt64, Loss: 0.05})
 	c, followed := New(s.Config), false
@@ -102,9 +123,7 @@ func TestFollowingAPortKeepsWithinEachModemsLimit(t *testing.T) {
 			}
 		}
 	}
-	if !followed {
-		t.Error("the port was never followed")
-	}
+	return followed
 }
 
 // countingPort returns the alerts on a port's lines, from two minutes after some loss. Their modems have passed for
@@ -133,12 +152,11 @@ func TestFollowingAPortExhaustsNoModemThatCountsOverAMinute(t *testing.T) {
 	}
 }
 
-// Their tips on single lines exhaust some such modems, with or without ports.
-func TestLiarsTipsOnAPortExhaustNoMoreModemsThatCountOverAMinute(t *testing.T) {
+func TestLiarsTipsRaiseNoAlertOnModemsThatCountOverAMinute(t *testing.T) {
 	t.Parallel()
 	liars := Liars{Tip: true, From: 3 * time.Minute}
-	for _, answers := range []float64{250, 300} {
-		if alone, pooled := countingPort(answers, 0, liars, Topology{}), countingPort(answers, 0, liars, Topology{48, 1}); pooled > alone {
+	for _, answers := range []float64{220, 250, 300} {
+		if alone, pooled := countingPort(answers, 0, liars, Topology{}), countingPort(answers, 0, liars, Topology{48, 1}); pooled+alone > 0 {
 			t.Errorf("%v answers a minute: %d alerts on healthy lines, and %d without ports", answers, pooled, alone)
 		}
 	}

@@ -45,6 +45,9 @@ func (l *line) escortsDue(at time.Duration) int {
 	if !l.limited || !l.pinged || l.Coming || l.modem.ignoring() || l.losses.Silent() > afterLoss {
 		return 0
 	}
+	if l.modem.Counts > 0 { // They would use up its period.
+		return 0
+	}
 	e := cmp.Or(l.escorts, &escorts{})
 	if suspect := l.recent.lossy || e.losses.Likely() || e.losses.Slight(); !suspect || l.sent < e.restUntil {
 		return 0
@@ -113,6 +116,7 @@ func (l *line) judgeEscorts(group []flight, pace detect.Pace, law detect.Probing
 		if !f.answered && slices.ContainsFunc(group[i:], wasAnswered) {
 			e.losses.Add(true, pace, law)
 			e.noteLoss(f.sent)
+			l.recent.proven = l.recent.proven || e.losses.Found()
 			if e.fruitless, pace.Rested = 0, 0; f.escort || f.excused {
 				l.recent.weighLoss(law.Chance(pace), l.Seats)
 			}

@@ -91,6 +91,7 @@ func (p *Prober) answered(a Answer) {
 	if !f.answered {
 		return
 	}
+	f.line.debit(f, p.now)
 	f.line.escorts.noteOrder(withEscorts(p.flights[i:]))
 	p.hearPooled(f)
 	if f.extra {
@@ -186,7 +187,7 @@ func (p *Prober) void(f *flight) bool { return !f.answered && (f.stalled || f.se
 // give takes a probe and its escorts, and adds its result to those of this round.
 func (p *Prober) give(group []flight) {
 	f := &group[0]
-	l, troubled := f.line, f.line.troubled
+	l, troubled, counts := f.line, f.line.troubled, f.line.modem.Counts
 	r := Result{Line: l.Line, Time: time.Unix(0, int64(f.sent+timeout+calmRound+p.offset)), Lost: !f.answered}
 	r.Slowed = l.slowed && p.known(l) > 0
 	var tell bool
@@ -200,10 +201,14 @@ func (p *Prober) give(group []flight) {
 	if p.results = append(p.results, r); tell {
 		p.tell(l)
 	}
-	if l.troubled != troubled {
+	if l.modem.Counts != counts {
+		p.Host.Learn(l.Line, l.modem.Learnt)
+	}
+	if l.troubled != troubled || l.modem.Counts != counts {
 		p.bookTrain(l)
 	}
 	p.judgeTrial(f)
 	p.checkSilence(l)
+	p.remeasure(l)
 	p.requeue(l)
 }

@@ -25,33 +25,34 @@ const (
 // A line is one member's view of a line, and decides when to probe it. It is probed in each of its turns, and between them:
 //
 //   - during the trial of a stated limit;
-//   - while it is silent, until the fault is found;
+//   - while it is silent, until the fault is found and no spent count can explain it;
 //   - after each answer, while a fault is found or its repair is unsettled;
 //   - after a short run of losses too, if that fault is partial loss, since the verdict stands until the next probe;
 //   - while it seems to have slight loss, which takes hundreds of probes to show;
 //   - once its delay has seemed raised for longer than one swell;
 //   - on credit, after a loss or a tip, while partial loss or a longer delay is suspected, or if only the others see a fault.
 //
-// Probes between turns are at least the budget's pace apart. A [quiet] member sends them only in a silence.
+// Probes between turns are at least the budget's pace apart.
 type line struct {
 	Target
 	address netip.AddrPort
 	hash    uint64
 	pinged  bool // by ICMP, whose echoes all take one path
 	budget
-	modem   modem
-	spare   spare
-	trial   trial
-	quiet   quiet
-	pooled  pooled
-	escorts *escorts // or nil, until it has had some
+	modem    modem
+	spare    spare
+	trial    trial
+	account  account
+	silences silences
+	pooled   pooled
+	escorts  *escorts // or nil, until it has had some
 
 	wake  time.Duration // when it next needs attention
 	index int           // in the queue, or -1 once it is no longer a target
 
 	phased         float64       // the phase of its next turn
 	turnAt, fastAt time.Duration // its next turn, and its next probe before that or never
-	bookedSlow     bool          // fastAt was booked while the member went slowly
+	bookedWait     time.Duration // what wait returned when fastAt was booked
 	sent, heard    time.Duration // when the latest probe left, and the latest that was answered
 	overdueAt      time.Duration // of the latest probe, or never once that is known
 	delay          time.Duration // of the latest answer
@@ -78,7 +79,8 @@ func newLine(name string) *line {
 	return &line{
 		hash: xxhash.Sum64String(name), credit: mostCredit, index: -1,
 		fastAt: never, overdueAt: never, restUntil: longAgo, sent: longAgo, heard: longAgo, lostAt: longAgo,
-		tips: tips{heard: longAgo, moved: longAgo}, modem: modem{trainAt: never, periods: noPeriods()}, spare: spare{sendAt: never}, quiet: notQuiet(),
+		tips: tips{heard: longAgo, moved: longAgo}, modem: modem{trainAt: never, deafAt: longAgo}, spare: spare{sendAt: never},
+		account: account{overdrawnUntil: longAgo}, silences: noSilences(),
 	}
 }
 
@@ -117,9 +119,11 @@ func (l *line) urgency() (urgent, costs bool) {
 		return false, false
 	case l.trial.open:
 		return l.sent < l.trial.until, false
+	case l.followsPeriod() && !l.answering():
+		return true, false
 	case l.sent < l.restUntil && l.losses.Silent() < 2:
 		return false, false
-	case (l.resting() || l.keepsQuiet(l.sent)) && !l.silent():
+	case l.resting() && !l.silent() && !l.saves(l.sent):
 		return false, false
 	case l.silent() && !l.losses.Found(), l.answering() && l.losses.Unsettled():
 		return true, false
@@ -137,20 +141,30 @@ func (l *line) urgency() (urgent, costs bool) {
 func (l *line) book(c clock) {
 	if urgent, _ := l.urgency(); !urgent {
 		l.fastAt = never
-	} else if slow := l.goesSlowly(); l.fastAt == never || slow != l.bookedSlow {
-		from := l.sent + l.step()/2
-		if slow {
-			from += (slowSteps - 1) * l.step()
-		}
-		l.bookedSlow = slow
-		l.bookFast(max(c.now, from))
+	} else if wait := l.wait(); l.fastAt == never || wait != l.bookedWait {
+		l.bookedWait = wait
+		l.bookFast(max(c.now, l.sent+l.step()/2+wait))
 	}
 	l.wake = min(l.turnAt, l.fastAt, l.overdueAt, l.modem.trainAt, l.spare.sendAt)
 }
 
+// wait returns how much longer than a step the next fast probe must wait.
+func (l *line) wait() time.Duration {
+	switch {
+	case l.goesSlowly():
+		return (slowSteps - 1) * l.step()
+	case l.idlesInPeriod():
+		return idleStep - l.step()
+	case !l.silent() && l.saves(l.sent):
+		return max(l.savingWait()-l.step()/2, 0)
+	}
+	return 0
+}
+
 // step is the time between its fast probes. A modem that has ignored a whole train has no limit to keep to.
 func (l *line) step() time.Duration {
-	if l.modem.ignoring() || l.eager && l.losses.Silent() > 0 && !l.answering() {
+	followsSilence := l.followsPeriod() || l.eager && l.losses.Silent() > 0
+	if l.modem.ignoring() || followsSilence && !l.answering() {
 		return min(l.pace, fastest)
 	}
 	return l.pace
@@ -197,8 +211,9 @@ func (l *line) noteAnswer(sent, took time.Duration) {
 func (l *line) judge(group []flight, law detect.Probing) (_ detect.Pace, tell bool) {
 	f := &group[0]
 	lost := !f.answered
+	l.followSilence(f)
 	// A tip may have been timed to a harmless burst, so it counts as a loss just before the probe that it moved.
-	pace := detect.Pace{Every: l.turn, Since: f.sent - max(l.lostAt, f.tipAt), Limited: l.limited, Unchecked: l.mayBeFlooded()}
+	pace := detect.Pace{Every: l.turn, Since: f.sent - max(l.lostAt, f.tipAt), Limited: l.limited, Unchecked: l.mayBeFlooded() || l.waitsOutPeriod()}
 	pace.Rested, l.judged = f.sent-l.judged, f.sent
 	unexcused := pace
 	if pace.Afresh, l.modem.fell = l.modem.fell, false; f.excused {
@@ -212,18 +227,16 @@ func (l *line) judge(group []flight, law detect.Probing) (_ detect.Pace, tell bo
 	if begins {
 		l.recent.begin()
 	}
-	if !lost {
-		l.quiet.noteAnswer(f.sent, l.losses.Silent())
-	}
 	pace.Lately = l.recent.lately()
 	l.losses.Add(lost, pace, law)
 	l.remember(f, law.Chance(pace))
 	l.judgeEscorts(group, unexcused, law)
 	pace.Lossy, pace.Proven = l.limited && l.recent.lossy, l.escorts.proven(f.sent, l.turn)
-	pace.Unproven = l.ownDoing(f, pace, law)
+	pace.Lossy = pace.Lossy || f.sent < l.silences.doubtUntil
+	pace.Unproven = l.ownDoing(f, pace, law) || l.waitsOutLongSilence()
 
 	// A volley passes only after this probe is judged. Do not wait for that, unless the others' probes would meet a modem with nothing to spare.
-	tell = repaired && (!pace.Unproven || l.spare.passing() && !l.slowed) || again && l.watching && !l.losses.Found()
+	tell = repaired && (!pace.Unproven || l.saves(f.sent) || l.spare.passing() && !l.slowed) || again && l.watching && !l.losses.Found()
 	l.watching = (l.watching || again) && l.losses.Suspect()
 	l.troubled = l.losses.Unsettled() && (l.troubled || l.recent.lately() > troubledShare)
 	if l.limited && l.troubled {

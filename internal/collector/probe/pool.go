@@ -68,13 +68,14 @@ type pooled struct {
 
 // sturdy reports whether the line's modem answers so many pings that no other member can make it lose one.
 func (l *line) sturdy() bool {
-	doubted := l.spare.untried || l.spare.owed && l.spare.worth <= 0
+	doubted := l.spare.untried || l.spare.owed && l.spare.worth <= 0 && !l.saves(l.sent)
+	mayBeSpent := l.modem.Counts > 0 || l.waitsOutLongSilence()
 	measuring := l.trial.open || l.modem.train != nil
 	needed := headroom * trainRate
 	if !l.measured && l.Seats > 1 { // A stated limit is exact, and a committee at full pace would come too near it.
 		needed *= 2
 	}
-	return l.rate >= needed && !doubted && !measuring
+	return l.rate >= needed && !doubted && !measuring && !mayBeSpent
 }
 
 // witness reports whether the loss of the line's next ping would be news. It would not from a modem that is off, or in a burst of its own.

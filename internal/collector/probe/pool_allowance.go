@@ -2,7 +2,6 @@ package probe
 
 import (
 	"math"
-	"math/bits"
 	"time"
 )
 
@@ -52,7 +51,7 @@ func (l *line) roomInMinute(now time.Duration) int {
 	if !l.measured {
 		return math.MaxInt
 	}
-	return int(l.rate*l.calendar().length.Seconds())/l.Seats - l.pooled.allowance.minute.count(now)
+	return l.shareOfMinute() - l.pooled.allowance.minute.count(now)
 }
 
 // looksAfterTip returns how many probes a tip on the line brings. Liars can tip its place too, and so fill its minute twice.
@@ -63,24 +62,4 @@ func (l *line) looksAfterTip(now time.Duration) int {
 	}
 	const nextTurn = 1
 	return max(min(afterTip, l.roomInMinute(now)-nextTurn), 1)
-}
-
-// A minute has a bit for each ping that a member has lately sent to a line. The lowest is that of the second at.
-type minute struct {
-	pings uint64
-	at    time.Duration
-}
-
-// asOf returns the bits at a later time.
-func (m minute) asOf(now time.Duration) uint64 {
-	const sixtyAndOne = 1<<61 - 1 // A minute that begins within a second touches so many.
-	return m.pings << (now/time.Second - m.at/time.Second) & sixtyAndOne
-}
-
-func (m minute) count(now time.Duration) int { return bits.OnesCount64(m.asOf(now)) }
-
-// add takes a ping. A second one in the same second takes the latest bit that is free.
-func (m *minute) add(now time.Duration) {
-	pings := m.asOf(now)
-	m.pings, m.at = pings|(pings+1), now
 }

@@ -160,7 +160,7 @@ func (pl *pool) onHearsay(now time.Duration) bool {
 func (l *line) hasRoom(now time.Duration) bool {
 	since := (l.pace - (l.turnAt-now)%l.pace) % l.pace
 	unused := since < 2*calmRound && l.pooled.pingedAt < now-since
-	return unused && l.fastAt == never && l.pooled.hasAnswered && l.sturdy() && !l.keepsQuiet(now)
+	return unused && l.fastAt == never && l.pooled.hasAnswered && l.sturdy()
 }
 
 // PoolTipEvery returns how often each member may tip a pool of so many lines.

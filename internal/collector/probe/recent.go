@@ -10,7 +10,8 @@ const (
 	lossyShare    = 0.2
 	// A member keeps at most spareEvidence beyond its part, which about 27 answers use up.
 	// A first loss is mostly chance, so it gets only firstSpare, which one probe and its escorts use up.
-	spareEvidence, firstSpare = 6, 1
+	// Proven loss gets provenSpare, since one member in a lucky streak would pass the line beside liars who hide it.
+	spareEvidence, firstSpare, provenSpare = 6, 1, 9
 	// A silence of fewer than outageLosses is partial loss.
 	outageLosses = 3
 	// shareMemory is about how many probes make up a line's recent share of losses.
@@ -31,6 +32,7 @@ type recent struct {
 	before  record  // when the latest silence began
 	checked float64 // the greatest share that a check has lost since then, before its answer
 	outage  *record // when a silence began that is one if two answers follow, or nil
+	proven  bool    // escorts have shown that the line itself loses pings, since the evidence was last used up
 	lossy   bool    // at the latest answer, the member had its part of the evidence
 }
 
@@ -58,7 +60,9 @@ func (r *recent) lose(chance float64, inRow, seats int) {
 func (r *recent) weighLoss(chance float64, seats int) {
 	spare := float64(spareEvidence)
 	if r.evidence == 0 {
-		spare = firstSpare
+		spare, r.proven = firstSpare, false
+	} else if r.proven {
+		spare = provenSpare
 	}
 	r.evidence = min(r.evidence+math.Log(1-lossyShare+lossyShare/chance), partOfEvidence(seats)+spare)
 }

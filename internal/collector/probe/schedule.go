@@ -71,6 +71,7 @@ func (p *Prober) aim(targets []Target) {
 				fresh.modem.Learnt, fresh.tips, fresh.floor, fresh.left = l.modem.Learnt, l.tips, l.floor, 1
 				fresh.modem.Deaf = false
 			}
+			fresh.modem.doubted = fresh.modem.noBudget()
 			fresh.spare.untried = l != nil || fresh.modem.drainable()
 			l = fresh
 		}

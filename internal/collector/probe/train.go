@@ -52,6 +52,9 @@ func (c calendar) start(number int64) time.Duration {
 	return time.Duration(number)*c.gap - c.shift() + slotMargin + time.Duration(fraction(mix(c.hash, number))*float64(room))
 }
 
+// round returns how long it takes to give each seat a slot.
+func (c calendar) round() time.Duration { return c.gap * time.Duration(c.seats) }
+
 // busy reports whether a train may be running at a moment of the cluster's time.
 func (c calendar) busy(at time.Duration) bool {
 	start := c.start(c.number(at))
@@ -77,7 +80,12 @@ type Learnt struct {
 	Stated float64 `json:"stated,omitempty"`
 	// Deaf says that it has ignored a whole check, and answered nothing since.
 	Deaf bool `json:"deaf,omitempty"`
+	// Counts is positive if it seems to count its answers over a period. It is how many whole trains would show that it does not.
+	Counts int `json:"counts,omitempty"`
 }
+
+// noBudget reports whether no train has shown how many answers a modem that counts them has.
+func (l Learnt) noBudget() bool { return l.Counts > 0 && l.Rate == 0 }
 
 // A modem is what a member knows of a line's limit, and its work to find out.
 type modem struct {
@@ -92,7 +100,7 @@ type modem struct {
 	train   *train
 	calmAt  time.Duration // when the others' trains that wait for no slot are over too
 	checkAt time.Duration // the earliest time for the next check
-	periods periods
+	deafAt  time.Duration // when it last ignored a whole check
 }
 
 // ignoring reports whether it has answered nothing since a check began.
@@ -101,12 +109,12 @@ func (m *modem) ignoring() bool { return m.Deaf || m.train != nil && m.train.che
 // noteAnswer takes any answer from a line.
 func (p *Prober) noteAnswer(l *line) {
 	m := &l.modem
-	m.noteReturn(p.now)
 	if m.train != nil {
-		m.train.heard = true
+		m.train.heard, m.train.heardAt = true, p.now
 	}
 	if m.Deaf {
 		m.Deaf = false
+		p.noteRevival(l)
 		p.Host.Learn(l.Line, m.Learnt)
 	}
 }
@@ -122,24 +130,19 @@ type train struct {
 	sent     int
 	judged   int
 	answers  int
-	rushed   bool // it is outside the calendar, so it ends once a few pings are overdue
-	check    bool // it looks for any answer, and ends at the first
-	heard    bool // the line has answered something since it began
-	spare    bool // the volley at its end passed, so whatever it lost was not lost to a limit
-	void     bool // the collector's own trouble may have cost it pings
+	rushed   bool          // it is outside the calendar, so it ends once a few pings are overdue
+	check    bool          // it looks for any answer, and ends at the first
+	heard    bool          // the line has answered something since it began
+	spare    bool          // the volley at its end passed, so whatever it lost was not lost to a limit
+	void     bool          // the collector's own trouble may have cost it pings
+	spent    bool          // it was stopped in a silence
+	heardAt  time.Duration // when the line last answered, or the train began
+	// unheard is how long the volley at its end had had no answer.
+	unheard time.Duration
 }
 
-// measure returns the rate that a train's second half was answered at. Spoilt says that it lost most to one burst, and did well otherwise, which no limit does.
-func (t *train) measure() (rate float64, spoilt bool) {
-	counted := t.answered[len(t.answered)/2:]
-	answers, run, longest := 0, 0, 0
-	for _, answered := range counted {
-		if run++; answered {
-			answers, run = answers+1, 0
-		}
-		longest = max(longest, run)
-	}
-	return trainRate * float64(max(answers-1, 0)) / float64(len(counted)), longest >= 3 && 2*longest > len(counted)-answers && 2*answers >= len(counted)-longest
+func (l *line) newTrain(start time.Duration) *train {
+	return &train{start: start, heardAt: start, answered: make([]bool, (l.calendar().length-volleyLasts)*trainRate/time.Second)}
 }
 
 // disbelieve has a modem count as the strictest kind until its next train.
@@ -148,7 +151,7 @@ func (p *Prober) disbelieve(l *line) {
 		p.Logger.Warn("a modem answers fewer pings than its ping_limit says, so its line is probed more slowly", "line", l.Line)
 	}
 	m := &l.modem
-	m.Learnt, m.rushed, m.fell = Learnt{Stated: p.stated(l)}, true, true
+	m.Learnt, m.rushed, m.fell = Learnt{Stated: p.stated(l), Counts: m.Counts}, true, true
 	p.Host.Learn(l.Line, m.Learnt)
 	p.plan(l)
 }
@@ -168,12 +171,12 @@ func (p *Prober) bookTrain(l *line) {
 	}
 	c, now := l.calendar(), p.now+p.offset
 	stands := trainEvery/2 + time.Duration(l.phase()*float64(trainEvery))
-	if m.doubted {
-		stands = min(stands, c.gap*time.Duration(l.Seats)*(1<<min(m.tries, 16)-1))
+	if ranOutTwice := m.Counts == wholeTrains; m.doubted && !ranOutTwice { // Each further train would silence it again.
+		stands = min(stands, c.round()*(1<<min(m.tries, 16)-1))
 	} else if l.troubled && m.At != 0 { // It would measure the fault.
 		return
 	}
-	m.trainAt = c.next(l.Seat, max(now, m.periods.noTrainUntil+p.offset, min(time.Duration(m.At)*time.Second, now)+stands)) - p.offset
+	m.trainAt = c.next(l.Seat, max(now, min(time.Duration(m.At)*time.Second, now)+stands)) - p.offset
 }
 
 // checks reports whether a line's silence needs a check.
@@ -188,32 +191,33 @@ func (l *line) mayBeFlooded() bool {
 // A train still wins some of those, and costs a dead line nothing.
 func (p *Prober) checkSilence(l *line) {
 	m := &l.modem
-	if l.checks() && l.unexcused >= checkAfterLosses && !l.answering() && !m.Deaf && m.train == nil && p.now >= m.checkAt && p.trains < mostTrains {
+	unexplained := l.unexcused >= checkAfterLosses && !l.answering() && !l.waitsOutPeriod()
+	hasRoom := m.train == nil && p.now >= m.checkAt && p.trains < mostTrains
+	if l.checks() && !m.Deaf && unexplained && hasRoom {
 		length := longestCheck
 		if p.trains++; 2*p.trains > mostTrains { // In a wide outage, other dead lines are waiting for theirs.
 			length = longestTrain
-		} else if p.now < m.periods.patientUntil {
-			length = patientCheck
 		}
 		m.train, m.trainAt = &train{start: p.now, answered: make([]bool, length*trainRate/time.Second), check: true}, p.now
 	}
 }
 
-// unfit reports whether a train would only measure the line's fault, or bring on another silence.
-func (l *line) unfit(now time.Duration) bool {
-	return l.modem.Deaf || l.keepsQuiet(now) || !l.checks() && l.losses.Silent() > afterLoss
+// unfit reports whether a train would only measure the line's fault.
+func (l *line) unfit() bool {
+	return l.modem.Deaf || !l.checks() && l.losses.Silent() > afterLoss
 }
 
 // runTrain begins a line's train, or sends its next ping.
 func (p *Prober) runTrain(l *line) {
 	m, late := &l.modem, p.now-l.modem.trainAt > stall
 	if m.train == nil {
-		if late || p.trains == mostTrains || l.heard == longAgo || l.spare.volley != nil || l.unfit(p.now) {
+		if late || p.trains == mostTrains || l.heard == longAgo || l.spare.volley != nil || l.unfit() {
 			p.bookTrain(l)
 			return
 		}
 		p.trains++
-		m.train = &train{start: m.trainAt, answered: make([]bool, (l.calendar().length-volleyLasts)*trainRate/time.Second), rushed: m.rushes()}
+		m.train = l.newTrain(m.trainAt)
+		m.train.rushed = m.rushes()
 		if m.rushed = true; m.train.rushed {
 			m.calmAt = p.now + 2*l.turn + longestTrain
 		}
@@ -224,13 +228,20 @@ func (p *Prober) runTrain(l *line) {
 		overdue -= t.answers
 	}
 	givesUp := t.rushed && overdue >= mostOverdue
-	if late || t.check && t.heard || givesUp || !p.launch(flight{line: l, train: t}) {
+	switch {
+	case late, t.check && t.heard, givesUp:
 		t.void, t.answered = true, t.answered[:t.sent]
-	} else {
+	case l.spends(t, p.now):
+		t.spent, t.answered = true, t.answered[:t.sent]
+	case !p.launch(flight{line: l, train: t}):
+		t.void, t.answered = true, t.answered[:t.sent]
+	default:
 		t.sent++
 	}
 	if m.trainAt = t.start + time.Duration(t.sent)*time.Second/trainRate; t.sent == len(t.answered) {
-		if m.trainAt = never; !t.check && !t.void {
+		m.trainAt, t.unheard = never, volleyLasts
+		// A volley in a silence could take all of a new period's answers, before any other member's probe.
+		if answering := p.now-t.heardAt <= fastest+l.patience(); !t.check && !t.void && !t.spent && answering {
 			l.spare.begin(p.now, trainRate, mostInRound)
 			l.spare.volley.ends = t
 		} else if givesUp && !m.lossy {
@@ -239,6 +250,12 @@ func (p *Prober) runTrain(l *line) {
 		}
 		p.finishTrain(l, t)
 	}
+}
+
+// spends reports whether a train has met a silence. If it went on, it could only use up the modem's next period.
+func (l *line) spends(t *train, now time.Duration) bool {
+	silentBefore := !t.heard && !l.answering() && l.inLongSilence(now)
+	return !t.check && (silentBefore || now-t.heardAt > longestEvenGap*time.Second/trainRate+l.patience())
 }
 
 // judgePing takes a ping of a train whose time is up.
@@ -263,32 +280,13 @@ func (p *Prober) finishTrain(l *line, t *train) {
 		l.recent.checked = max(l.recent.checked, 1-1/float64(max(t.sent, 1)))
 	case t.void && t.spare && t.rushed && !m.lossy:
 		m.rushed, m.lossy = false, true
-	case t.void:
+	case t.void, t.rushed && t.spent:
 	case t.rushed && !t.spare && t.sent-t.answers >= mostOverdue: // The others' first trains may have taken its answers.
 	case t.check:
-		m.Deaf, m.periods.deafAt = true, p.now
+		m.Deaf, m.deafAt = true, p.now
 	default:
 		p.learn(l, t)
 	}
 	p.Host.Learn(l.Line, m.Learnt)
 	p.plan(l)
-}
-
-// learn takes the result of a train that was sent whole.
-func (p *Prober) learn(l *line, t *train) {
-	m, now := &l.modem, p.now+p.offset
-	before := min(p.known(l), trainRate)
-	rate, spoilt := t.measure()
-	if t.spare {
-		rate = trainRate
-	} else if spoilt || l.recent.share > doubtfulShare { // If the modem answers fewer than before, volleys will show it.
-		rate = max(rate, before)
-	}
-	if m.tries++; now-time.Duration(m.At)*time.Second >= trainEvery/2 {
-		m.tries = 0
-	}
-	m.Learnt = Learnt{Rate: rate, At: int64(now / time.Second), Stated: p.stated(l)}
-	m.spoilt, m.fell = spoilt && m.drainable(), rate < min(fewPings, before/2)
-	// A burst in a train's first half lets a limited modem save up again, so a middling rate needs a second train.
-	m.doubted = m.spoilt || rate < fewPings && l.recent.share > doubtfulShare || rate >= fewPings && m.drainable() && m.tries == 0
 }

@@ -24,6 +24,8 @@ const (
 	mostFailures = 4
 	// What a modem has saved goes in a large volley's first round, and it may just then earn one more. So a rate shows only in fewestHeard rounds.
 	fewestHeard = 3
+	// feelers is how many pings follow the end of a short silence at once.
+	feelers = 2
 )
 
 // A volley is one that is under way.
@@ -42,6 +44,7 @@ type volley struct {
 	stated                 bool   // it keeps within a stated limit, and may pass by outrunning a loss
 	whole                  bool   // no count of answers passes it, but that of all its pings
 	small                  bool   // the limit has made it so small that heavy loss often fails it
+	feeling                bool   // it has sent only its feelers
 	afterLoss              bool   // the probe before the answer that began it was lost
 }
 
@@ -65,6 +68,14 @@ func (v *volley) judge(round int, answered, void bool) {
 		}
 	}
 	v.waiting, v.void = v.waiting-1, v.void || void
+}
+
+// unheard returns for how long it had had no answer when it ended.
+func (v *volley) unheard() time.Duration {
+	if v.heard == 0 {
+		return volleyLasts
+	}
+	return time.Duration(len(v.rounds)-1-v.lastHeard) * longestRound
 }
 
 // cutShort reports whether answers came fast enough to pass, and then stopped. An outage does that, and a limit does not.
@@ -113,7 +124,7 @@ func (l *line) ownDoing(f *flight, pace detect.Pace, law detect.Probing) bool {
 		return l.losses.Likely() && 3*s.apart.Partial() < l.losses.Partial()
 	}
 	if !l.losses.Likely() && !l.losses.Unsettled() {
-		s.worth = min(s.worth, 0)
+		s.worth, s.owed = min(s.worth, 0), s.owed && !l.saves(f.sent)
 	}
 	return s.owed && s.worth <= 0
 }
@@ -150,10 +161,12 @@ func (l *line) bookVolley(f *flight, now time.Duration) {
 		}
 	}
 	s.owed, s.untried = s.owed && l.volleys(), s.untried && l.volleys()
-	if due := s.owed || s.untried && f.turn; !due || now < l.volleyDueAt() || s.volley != nil || l.modem.train != nil {
+	if l.needsFeelers(now) {
+		l.beginVolley(now)
+		s.volley.feel()
 		return
 	}
-	if l.keepsQuiet(now) {
+	if due := s.owed || s.untried && f.turn; !due || now < l.volleyDueAt() || s.volley != nil || l.modem.train != nil || l.saves(now) {
 		return
 	}
 	if l.cramped() && !l.nearTurn(f) {
@@ -161,6 +174,20 @@ func (l *line) bookVolley(f *flight, now time.Duration) {
 		return
 	}
 	l.beginVolley(now)
+}
+
+// needsFeelers reports whether an answer ends a silence that a period could have made. Whole volleys from all members would
+// use up the next one. So each sends only feelers, and goes on if one is lost: the line is then lossy, or short of answers.
+func (l *line) needsFeelers(now time.Duration) bool {
+	s := &l.spare
+	idle := s.volley == nil && l.modem.train == nil
+	unproven := s.worth <= 0 || l.silences.explained
+	return l.overdue > 0 && l.volleys() && idle && unproven && l.endsPeriod(now)
+}
+
+// feel puts a round of feelers before the others.
+func (v *volley) feel() {
+	v.feeling, v.lastRound, v.countsFrom = true, v.lastRound+1, 2*v.countsFrom
 }
 
 // beginVolley starts one that checks the line's limit.
@@ -189,7 +216,13 @@ func (p *Prober) runVolley(l *line, late bool) {
 	number, enough := len(v.rounds), v.hasEnough()
 	v.void = v.void || late || number == 0 && v.ends == nil && (room < 0 || !s.owed && room < roundProbes)
 	pings := v.inRound
-	if number == 0 {
+	switch {
+	case v.feeling && number == 0:
+		pings, s.sendAt = feelers, s.sendAt+l.patience()
+	case v.feeling:
+		l.silences.grudged = v.rounds[0].answers < feelers
+		pings, v.feeling, v.void = v.inFirst, false, v.void || !l.silences.grudged
+	case number == 0:
 		pings = v.inFirst
 	}
 	for i := 0; i < pings && !v.void && !enough; i++ {
@@ -211,7 +244,7 @@ func (p *Prober) runVolley(l *line, late bool) {
 // hearVolley takes an answer to one of its pings.
 func (s *spare) hearVolley(round int, now time.Duration) {
 	s.volley.rounds[round].answers++
-	if round < s.volley.countsFrom {
+	if round < s.volley.countsFrom || s.volley.feeling {
 		return
 	}
 	if s.volley.answers++; s.volley.passed() {
@@ -233,7 +266,7 @@ func (p *Prober) finishVolley(l *line) {
 	}
 	switch s.volley = nil; {
 	case v.ends != nil:
-		v.ends.spare = v.passed()
+		v.ends.spare, v.ends.unheard = v.passed(), v.unheard()
 		p.finishTrain(l, v.ends)
 	case v.void || v.passed():
 	case v.hasEnough(), v.earnedFast() && !v.whole:

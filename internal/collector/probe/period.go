@@ -1,0 +1,190 @@
+package probe
+
+import "time"
+
+// Some modems count their answers over a period, and are silent from the last one until the period ends. That looks like an outage,
+// and the pings that an outage brings would use up the next period too. So each modem has one budget (account.go), and a silence
+// that the committee's own pings can explain is no evidence until it has outlasted the longest period. They can explain it if:
+//
+//   - the modem has no budget yet, since the members' first trains may be using it up;
+//   - the member has just overdrawn its share;
+//   - the modem has run out before, since another member may be measuring it.
+//
+// After any silence that a period could have made, the members keep within their shares. So if silences go on, they are the line's.
+const (
+	// longestPeriod is the longest that a modem may count over, and a little more.
+	longestPeriod = time.Minute + time.Second
+	// A shorter silence than shortestSilence may be a harmless burst of loss, and is too short to alert.
+	shortestSilence = 4 * time.Second
+	// Partial loss shows in over scatteredRuns short runs of losses. Each of those makes a silence need lossesByRun more.
+	scatteredRuns, lossesByRun = 1.3, 3
+	// A lost feeler tells as much of partial loss as grudgedRuns.
+	grudgedRuns = 5
+	// A budget lasts for longer than idleStep, even while a train spends it.
+	idleStep = 6 * time.Second
+	// A modem that has run out is believed not to count once wholeTrains in a row are answered.
+	// One is not enough, since a train that spans two periods gets the answers of both.
+	wholeTrains = 2
+	// Once each member has measured a modem, trains are too rare to cause recurringSilences, each within recursWithin of the last.
+	recurringSilences, recursWithin = 5, 3 * time.Minute
+	// Two returns from a silence within successiveWithin may end successive periods.
+	successiveWithin = 110 * time.Second
+)
+
+// silences is what a member has seen of a line's.
+type silences struct {
+	answeredAt  time.Duration // when the latest judged probe left that was answered
+	shortRuns   float64       // of losses, fading with each answer
+	grudged     bool          // the line did not answer the feelers at its end
+	beganAt     time.Duration // when the first lost one after it left
+	explained   bool          // a spent count may explain the present one
+	watchedFrom time.Duration // when the member began to follow that closely, or never
+
+	measuredBy time.Duration // when all members should have had their first trains
+	returnedAt time.Duration // the end of the latest one that a period could have made
+	recurred   int           // how many of those came one after another, since measuredBy
+	revivedAt  time.Duration // the latest answer that soon followed a check with none
+	doubtUntil time.Duration // The line is not called healthy until then.
+	trainAt    time.Duration // the earliest time for a train that follows one
+}
+
+func noSilences() silences {
+	return silences{answeredAt: longAgo, watchedFrom: never, measuredBy: never, returnedAt: longAgo, revivedAt: longAgo}
+}
+
+// acquit takes a train's word that the modem does not count.
+func (s *silences) acquit() { s.explained, s.watchedFrom, s.returnedAt = false, never, longAgo }
+
+// scattered reports whether the line seems to have partial loss.
+func (s *silences) scattered() bool { return s.shortRuns > scatteredRuns }
+
+func (s *silences) recur(now time.Duration) bool {
+	return s.recurred >= recurringSilences && now-s.returnedAt <= recursWithin
+}
+
+// mayHaveRunOut reports whether the committee's own pings can explain a silence that begins now.
+func (l *line) mayHaveRunOut(now time.Duration) bool {
+	m := &l.modem
+	switch {
+	case !l.measured, m.Deaf:
+		return false
+	case m.Counts > 0 && (l.slowed || !l.silences.recur(now)):
+		return true
+	case m.At == 0:
+		return l.heard != longAgo || !l.eager
+	case l.limited: // It was seen to earn its answers evenly.
+		return false
+	}
+	return l.silences.answeredAt < l.account.overdrawnUntil
+}
+
+// waitsOutPeriod reports whether the line is in a silence that is no evidence yet. It is then probed every second,
+// which costs a spent modem nothing, and wins one of the next period's first answers.
+func (l *line) waitsOutPeriod() bool {
+	return l.silences.watchedFrom != never && l.judged-l.silences.watchedFrom < longestPeriod
+}
+
+// followsPeriod is waitsOutPeriod, and then for the few probes that turn the silence into a fault.
+func (l *line) followsPeriod() bool {
+	return l.silences.watchedFrom != never && l.judged-l.silences.watchedFrom < longestPeriod+shortestSilence
+}
+
+// idlesInPeriod reports whether a probe in each idleStep is enough for that, since the modem's next answers will last as long.
+func (l *line) idlesInPeriod() bool {
+	return l.waitsOutLongSilence() && !l.limited && !l.answering()
+}
+
+// inLongSilence reports whether the line's latest losses are more than a harmless burst, or its partial loss, would give by some time.
+func (l *line) inLongSilence(at time.Duration) bool {
+	s := &l.silences
+	return float64(l.unexcused) >= outageLosses+lossesByRun*s.shortRuns && at-s.beganAt >= shortestSilence
+}
+
+// waitsOutLongSilence reports whether such a silence is long enough to add to the evidence of partial loss, or of a dead port.
+func (l *line) waitsOutLongSilence() bool { return l.waitsOutPeriod() && l.inLongSilence(l.judged) }
+
+// endsPeriod reports whether an answer at some time ends a silence that a period could have made.
+func (l *line) endsPeriod(at time.Duration) bool {
+	return l.measured && !l.silences.grudged && l.inLongSilence(at) && at-l.silences.beganAt <= longestPeriod+timeout
+}
+
+// followSilence takes a probe whose time is up, before it is weighed.
+func (l *line) followSilence(f *flight) {
+	s, inRow := &l.silences, l.losses.Silent()+1
+	if s.measuredBy == never {
+		s.measuredBy = f.sent + l.calendar().round() + 2*longestPeriod
+	}
+	if f.answered {
+		if l.endsPeriod(f.sent) {
+			l.noteReturn(f.sent)
+		} else if s.grudged {
+			s.shortRuns += grudgedRuns
+		} else if l.unexcused > 0 && f.sent-s.beganAt < longestPeriod {
+			s.shortRuns++
+		}
+		s.shortRuns -= s.shortRuns / shareMemory
+		s.answeredAt, s.explained, s.grudged, s.watchedFrom = f.sent, false, false, never
+		return
+	}
+	if inRow == 1 {
+		s.beganAt, s.explained = f.sent, l.mayHaveRunOut(f.sent)
+	}
+	// A modem that is not measured yet may have no answer to spare for a second look at each lost probe.
+	closely := !l.checks() || l.modem.Counts > 0 || !f.excused && l.unexcused+1 >= checkAfterLosses
+	if s.explained && closely {
+		s.watchedFrom = min(s.watchedFrom, f.sent)
+	}
+}
+
+// noteReturn takes the end of a silence that a period could have made.
+func (l *line) noteReturn(at time.Duration) {
+	s := &l.silences
+	again := at-s.returnedAt <= recursWithin
+	if !again || at < s.measuredBy {
+		s.recurred = 0
+	}
+	scattered := s.scattered()
+	s.returnedAt, s.shortRuns = at, 0
+	s.recurred++
+	if !s.explained {
+		// It came within the budget, and the feelers show that the modem is not just short of answers.
+		if s.recurred >= 2 {
+			l.spare.pass(at)
+		}
+		return
+	}
+	// The silence has added to the evidence of partial loss, so all of that goes. If there was other trouble, the line is blind meanwhile.
+	if again || scattered {
+		s.doubtUntil = at + recursWithin
+	}
+	l.modem.Counts, l.modem.fell = wholeTrains, true
+	l.recent = recent{}
+}
+
+// remeasure sends a train to a modem that was taken to count, if its silences keep coming within its budget.
+// It leaves just after one has ended, so a line that flaps is up, and a period has just begun.
+func (p *Prober) remeasure(l *line) {
+	s, m := &l.silences, &l.modem
+	justReturned := s.returnedAt == l.judged && s.recur(l.judged)
+	if !justReturned || m.Counts == 0 || !l.slowed || p.now < s.trainAt {
+		return
+	}
+	if m.train == nil && l.spare.volley == nil && p.trains < mostTrains {
+		p.trains++
+		m.train, m.trainAt, s.trainAt = l.newTrain(p.now), p.now, p.now+l.calendar().round()<<min(m.tries, 8)
+	}
+}
+
+// noteRevival takes an answer from a modem that has ignored a whole check. One that does so in successive minutes may have been
+// swapped for one that counts.
+func (p *Prober) noteRevival(l *line) {
+	s, m := &l.silences, &l.modem
+	if p.now-m.deafAt > longestPeriod {
+		return
+	}
+	if p.now-s.revivedAt <= successiveWithin && m.Counts == 0 {
+		m.Counts, m.doubted, m.tries = 1, true, 0
+		p.plan(l)
+	}
+	s.revivedAt = p.now
+}
