@@ -8,8 +8,8 @@ import (
 // A modem's budget for a minute is what one train has shown it to answer, and each member has an equal share. Every answer counts
 // against that share, whether it is to a probe, a train, a volley, an escort or a port's extra ping.
 //
-// A port's extra pings never overdraw it. A line's own probes may, since finding partial loss takes more, and no count explains
-// scattered losses. But a silence that follows is then no evidence (period.go), and after such a silence the member saves.
+// A port's extra pings stop at the share. A line's own probes may overdraw it, since finding partial loss takes more, and no count
+// explains scattered losses. But a silence that follows is then no evidence (period.go), and after such a silence the member saves.
 
 // An account is one member's of a modem's answers.
 type account struct {

@@ -34,11 +34,11 @@ const (
 // silences is what a member has seen of a line's.
 type silences struct {
 	answeredAt  time.Duration // when the latest judged probe left that was answered
-	shortRuns   float64       // of losses, fading with each answer
-	grudged     bool          // the line did not answer the feelers at its end
 	beganAt     time.Duration // when the first lost one after it left
 	explained   bool          // a spent count may explain the present one
 	watchedFrom time.Duration // when the member began to follow that closely, or never
+	grudged     bool          // the line lost one of the feelers at its end (volley.go)
+	shortRuns   float64       // of losses that were no silence, fading with each answer
 
 	measuredBy time.Duration // when all members should have had their first trains
 	returnedAt time.Duration // the end of the latest one that a period could have made

@@ -3,6 +3,8 @@
 // A line's collectors share one budget of probes (budget.go). They take turns, and a member that
 // has cause goes faster (line.go), within what it knows the modem to answer (train.go, volley.go), and tips the others (tips.go).
 //
+// A modem may also count its answers over a minute. All pings share one budget for that (account.go), and a silence that they can explain is no evidence (period.go).
+//
 // One goroutine does it all, in rounds a tenth of a second apart or less: it collects the
 // answers, gives the results of probes whose time is up, and sends those that
 // are due (schedule.go, flights.go). The kernel times the answers, so nothing need wake for each.
@@ -20,7 +22,8 @@
 //   - If that one stopped or met a limit, within 11 minutes in a committee of 21, or 35 s in one of 3. The line counts
 //     as limited meanwhile.
 //   - About once a day. The result is kept in data/ping_limits.json, so a restart needs none.
-//   - When loss spoilt its last train. Such trains come ever more seldom.
+//   - When loss spoilt its last train. Such trains come ever more seldom, and stop once the modem is seen to count its answers.
+//   - When it seems to count its answers, and yet keeps falling silent within its budget. This one waits for no turn.
 //   - When it is limited and falls silent. This one waits for no turn, and ends at the first answer. It shows whether
 //     somebody else is using up the modem's answers.
 //
