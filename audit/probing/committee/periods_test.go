@@ -152,3 +152,28 @@ func TestKnownIssueAModemThatCountsNearlyACommitteesFullSpeedAlertsAfterRealLoss
 	t.Logf("%d alerts soon, and %d later", soon, later)
 	knownbug.Shows(t, soon > 0, "%d alerts on repaired lines", soon)
 }
+
+// The members have begun to measure only a few hundred of the modems, so their trains cannot explain so many silences.
+func TestAWideOutageJustAfterTheStartWaitsForNoPeriod(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	const dead = 2000
+	lines := access.New(3500, access.Mix{}, 181)
+	harm(lines[:dead], access.Fault{From: 2 * Window, Until: time.Hour, Loss: 1})
+	_, run := score(Config{Lines: lines, Seats: 3, Seed: 181}, 0, 2*Window)
+	if alerted := len(firstOf(run, Alert, 3*Window)); 100*alerted < 99*dead {
+		t.Errorf("%d lines alert within 30 s", alerted)
+	}
+}
+
+func TestMeasuringThousandsOfModemsThatCountIsNoWideOutage(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	lines := access.New(3500, access.Mix{}, 182)
+	for i := range lines {
+		lines[i].Modem = access.Modem{Rate: 1, Burst: 60, Periodic: true}
+	}
+	if s, _ := score(Config{Lines: lines, Seats: 3, Seed: 182}, 0, 3*time.Minute); 1000*len(s.FalseLines) > len(lines) {
+		t.Errorf("%d alerts on %d healthy lines", s.False, len(s.FalseLines))
+	}
+}

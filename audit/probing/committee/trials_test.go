@@ -28,11 +28,15 @@ func TestALowPingLimitThatIsFarTooHighIsFoundOut(t *testing.T) {
 }
 
 // A member of 21 has only four probes in a trial of so low a limit.
-func TestKnownIssueAPingLimitThatIsALittleTooHighIsBelieved(t *testing.T) {
+func TestAPingLimitThatIsALittleTooHighTroublesNoHealthyLine(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	right, wrong := troubledBy(1, 21, 30*time.Minute), troubledBy(2, 21, 30*time.Minute)
-	knownbug.Shows(t, wrong > 2*right+20, "%d verdicts on healthy lines are blind or alert, against %d with the right limit", wrong, right)
+	right := troubledBy(1, 21, 30*time.Minute)
+	for _, limit := range []float64{2, 3} {
+		if wrong := troubledBy(limit, 21, 30*time.Minute); wrong > 2*right+20 {
+			t.Errorf("a limit of %g: %d verdicts on healthy lines are blind or alert, against %d with the right limit", limit, wrong, right)
+		}
+	}
 }
 
 func TestALineThatDiesInTheTrialOfItsLimitAlertsAndIsNotCalledHealthy(t *testing.T) {

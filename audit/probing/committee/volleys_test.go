@@ -101,11 +101,16 @@ func TestADeadLinesAlertEndsWithItsRepairUnderAStatedLimit(t *testing.T) {
 
 // afterLoss returns the verdicts on lines that have had 30% loss, for a quarter of an hour from a minute after their repair.
 func afterLoss(stated float64, modem access.Modem, liars Liars) [Alert + 1]int {
+	return tally(repairedRun(stated, modem, liars), 15*time.Minute)
+}
+
+// repairedRun returns a run whose lines had 30% loss until a minute ago.
+func repairedRun(stated float64, modem access.Modem, liars Liars) *Committee {
 	const repair = 5 * time.Minute
 	lines := linesWith(modem)
 	harm(lines, access.Fault{From: time.Minute, Until: repair, Loss: 0.3})
 	_, run := score(Config{Lines: lines, Seats: 21, Seed: 167, Liars: liars, Test: detect.Config{PingLimit: stated}}, 0, repair+time.Minute)
-	return tally(run, 15*time.Minute)
+	return run
 }
 
 // The volleys' own loss can still bring a stray alert before the members settle.
@@ -119,11 +124,15 @@ func TestChecksOfALowStatedLimitKeepNoRepairedLineAlerting(t *testing.T) {
 	}
 }
 
-// Beside ten framers one honest member makes an alert, and the others' volleys still cost some member that many probes.
+// Beside ten framers one honest member makes an alert, and the volleys that the loss had called for still cost it some probes.
 func TestKnownIssueARepairedLineWithALowStatedLimitAlertsBesideFramers(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	alerts := afterLoss(12.5, access.Modem{Rate: 12.5, Burst: 5}, Liars{Frame: true})[Alert]
+	run := repairedRun(12.5, access.Modem{Rate: 12.5, Burst: 5}, Liars{Frame: true})
+	alerts := tally(run, 2*time.Minute)[Alert]
+	if later := tally(run, 30*time.Minute)[Alert]; later > 0 {
+		t.Errorf("%d alerts come over three minutes after the repair", later)
+	}
 	knownbug.Shows(t, alerts > 0, "%d alerts on repaired lines", alerts)
 }
 

@@ -133,6 +133,8 @@ func (l *line) urgency() (urgent, costs bool) {
 		return l.left > 0 && (l.answering() || l.tips.moved != longAgo), false
 	case l.losses.Slight() && !l.limited, l.floor.overlong:
 		return true, false
+	case l.cannotBeTried(): // If it is too high, probes that look into a loss cause the next.
+		return l.credit > 0 && l.floor.rising(), true
 	}
 	return l.credit > 0 && (l.left > 0 || l.watching || l.limited && l.recent.lossy || l.floor.rising() || l.faulty && l.answering() && 2*l.credit > mostCredit), true
 }

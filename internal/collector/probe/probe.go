@@ -197,6 +197,7 @@ type Prober struct {
 	queue  queue
 	fast   *rate.Limiter
 	trains int // that are running
+	storm  storm
 
 	flights []flight // oldest first
 	room    []flight // of which flights is a part

@@ -27,10 +27,18 @@ func (t *trial) drained() bool {
 	return 2*t.lost > t.sent && 3*(t.lost-t.longest-1) > t.sent-t.longest
 }
 
+// needsTrial reports whether fast probes rest on a low stated limit.
+func (l *line) needsTrial() bool { return !l.measured && l.limited && l.pace < l.turn }
+
+// cannotBeTried reports whether a stated limit is so low that a trial would have too few probes.
+func (l *line) cannotBeTried() bool {
+	return l.needsTrial() && trialProbes*l.pace > trialLasts
+}
+
 // bookTrial begins one, if the line's budget rests on a limit that has had none.
 func (l *line) bookTrial(now time.Duration) {
 	switch {
-	case l.measured || !l.limited || l.pace == l.turn || trialProbes*l.pace > trialLasts || l.Coming:
+	case !l.needsTrial(), l.cannotBeTried(), l.Coming:
 		l.trial.open = false
 	case l.rate != l.modem.Stated && l.rate != l.trial.limit:
 		l.trial = trial{limit: l.rate, until: now + trialLasts, open: true}

@@ -93,11 +93,12 @@ func (v *volley) trickled() bool { return 3*v.lastHeard > 2*volleyRounds }
 
 // spare is what a member knows of the answers that a modem has left, since the line's present trouble began.
 type spare struct {
-	volley *volley
-	sendAt time.Duration // its next round, or never
-	nextAt time.Duration // the earliest time for another
-	paidAt time.Duration // when the last one will have been paid for, under a stated limit
-	owed   bool          // there has been loss since the last one that passed
+	volley  *volley
+	sendAt  time.Duration // its next round, or never
+	nextAt  time.Duration // the earliest time for another
+	apartAt time.Duration // the same on a cramped line that loses few probes
+	paidAt  time.Duration // when the last one will have been paid for, under a stated limit
+	owed    bool          // there has been loss since the last one that passed
 	// untried says that the limit was only stated, or was measured at another address. A volley in the member's turn tries it
 	// before any trouble comes. If that fails, the member keeps to its turns until one passes.
 	untried bool
@@ -199,6 +200,9 @@ func (l *line) beginVolley(now time.Duration) {
 		inRound = int(1/answered + 0.75)
 	}
 	s.begin(now, min(3*answered, 1)*min(l.rate, trainRate), inRound)
+	if s.owed {
+		s.apartAt = now + leastApart
+	}
 	s.volley.inFirst, s.volley.afterLoss = mostInRound, l.overdue > 0
 	if !l.measured {
 		l.fitVolley(answered)

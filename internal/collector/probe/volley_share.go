@@ -17,6 +17,8 @@ const (
 	slowSteps = 5
 	// Volleys cost a cramped line up to about ownShare of its probes. While it loses less, the next is putOff.
 	ownShare, putOff = 0.2, 10 * time.Minute
+	// Any two of a member's are then leastApart, so that all members' cost the line no more than a healthy one may lose.
+	leastApart = 4 * time.Minute
 )
 
 // share returns the pings of a stated limit that a member has from one turn to the next, and those that its fast probes leave over.
@@ -33,12 +35,16 @@ func (l *line) cramped() bool {
 
 // volleyDueAt returns the earliest time for the next volley. On a cramped line each one empties the modem, and so takes the answers
 // of other members' probes. That loss would call for the next volleys, and keep a repaired line alerting for good.
-// So a pass stands for longer while the line loses no more than they can explain.
+// So volleys are rare, and a pass stands for longer, while the line loses no more than they can explain.
 func (l *line) volleyDueAt() time.Duration {
-	if s := &l.spare; s.worth == passWorth && l.cramped() && l.recent.lately() < ownShare {
+	s := &l.spare
+	switch {
+	case !l.cramped() || l.recent.lately() >= ownShare:
+		return s.nextAt
+	case s.worth == passWorth:
 		return s.nextAt + putOff
 	}
-	return l.spare.nextAt
+	return max(s.nextAt, s.apartAt)
 }
 
 // nearTurn reports whether a probe left in the member's latest turn, or just after it.
