@@ -7,7 +7,8 @@ targets:
     address: olt-7.example.net:57400
 
 subscriptions:
-  # The subscription's name is part of the key. With only one, a node stays in one partition.
+  # The subscription's name is part of the key: {node}:::lines from gnmic 0.43 on, and {node}_lines before.
+  # With only one, a node stays in one partition.
   lines:
     stream-subscriptions:
       - paths: [/interfaces/interface/state/counters]

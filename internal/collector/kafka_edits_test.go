@@ -1,12 +1,15 @@
 package collector
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +17,8 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/kafka"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 var editSeeds = flag.Int("edit-seeds", 6, "how many random stories of edits a collector that reads Kafka is put through")
@@ -139,6 +144,20 @@ func TestACommitteesFirstStatesAreReadBack(t *testing.T) {
 	})
 }
 
+func TestALineWithoutHeartbeatsIsReadBackBesideLinesWithThem(t *testing.T) {
+	inEditStory(t, "", true, func(s *editStory) {
+		s.set(2, true)
+		s.buryStates(0, 16)
+		for range 12 {
+			s.set(0, false)
+			s.play(1)
+		}
+		s.list(2)
+		s.assign(s.listing())
+		s.wantTrueVerdicts(3)
+	})
+}
+
 func TestALineWaitsForAPartitionThatHasOnlyItsStates(t *testing.T) {
 	inEditStory(t, ":states", true, func(s *editStory) {
 		s.set(2, true)
@@ -236,6 +255,26 @@ func TestAMoveAmongACommitteesOwnNodesForgetsNothing(t *testing.T) {
 	})
 }
 
+// That release did not save its nodes, so none may be taken for new.
+func TestAPlaceOfVersion4LosesNoState(t *testing.T) {
+	inEditStory(t, "", true, func(s *editStory) {
+		s.list(2)
+		s.assign(s.listing())
+		s.wantTrueVerdicts(3)
+		s.stream(time.Second)
+		s.expire()
+		s.stop()
+		saved := must.Get(disk(s.data).read(kafkaFile))
+		old := regexp.MustCompile(`,"nodes":\[.*?\]|,"found":\d`).ReplaceAll(bytes.Replace(saved, []byte(`"version":5`), []byte(`"version":4`), 1), nil)
+		if !bytes.Contains(old, []byte(`"version":4`)) || len(old) == len(saved) {
+			s.t.Fatalf("it saved %s", saved)
+		}
+		must.Do(disk(s.data).write(kafkaFile, old))
+		s.start(s.t, s.listing())
+		wantLetters(s.t, s.play(3)[2], `\.+`)
+	})
+}
+
 func TestNoEditHidesAStateInKafka(t *testing.T) {
 	t.Parallel()
 	for seed := range *editSeeds {
@@ -291,4 +330,37 @@ func TestKeysWithAnUnderscoreAreAdvisedAndCanBeStated(t *testing.T) {
 			})
 		})
 	}
+}
+
+// inGrownTopic has L1 come up while one of its keys is in partition 0, and go down once that has moved to 1. A new collector then reads both.
+func inGrownTopic(t *testing.T, statesKey string, check func(t *testing.T, story string)) {
+	var grown atomic.Int32
+	inPlant(t, func(p *plant) {
+		p.nodes, p.partitions = 0, 3
+		p.partitioner = kgo.StickyKeyPartitioner(func(key []byte, _ int) int { return pick(string(key) == nodeName(0)+statesKey, int(grown.Load()), 2) })
+	}, func(p *plant) {
+		s := &editStory{plant: p, statesKey: statesKey}
+		s.stop()
+		s.set(1, false)
+		s.play(1)
+		grown.Store(1)
+		s.set(1, true)
+		s.buryStates(0, 16)
+		time.Sleep(time.Hour)
+		s.list(1)
+		s.data = s.t.TempDir()
+		s.start(s.t, s.listing())
+		check(s.t, s.play(6)[1])
+	})
+}
+
+func TestAStateFromBeforeATopicGrewDoesNotEndTheSearch(t *testing.T) {
+	inGrownTopic(t, "", func(t *testing.T, got string) { wantLetters(t, got, `\?*A+`) })
+}
+
+// No record says that a key which carries only states has gone to another partition.
+func TestKnownIssueAStateUnderItsOwnKeyFromBeforeATopicGrewHidesADeeperOne(t *testing.T) {
+	inGrownTopic(t, ":states", func(t *testing.T, got string) {
+		knownbug.Shows(t, strings.HasSuffix(got, "..."), "a line whose link is down reads %s", got)
+	})
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestAMalformedRecordLeavesItsLinesStateUnknown(t *testing.T) {
@@ -72,4 +74,15 @@ func TestAMalformedRecordLeavesItsLinesStateUnknown(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Its key names only the node. To doubt all of that one's lines would let any stray record blind them until their links next change.
+func TestKnownIssueAChangeThatHasLostItsLinesNameIsUnseen(t *testing.T) {
+	inPlant(t, onePartition, func(p *plant) {
+		p.setState(1, "", "UP")
+		p.warm()
+		p.say(0, `interface,line= oper-status="DOWN"`)
+		got := story(p.stream(3*window), 1)
+		knownbug.Shows(p.t, got == "...", "a line whose link is down reads %s", got)
+	})
 }

@@ -102,7 +102,8 @@ type Detector struct {
 	// relabelled has each series' key before and after a change of config.
 	relabelled map[[2]anchor.Key]bool
 
-	downtimes      []*downtime // by line, as far as any has one: see down.go
+	downtimes      []*downtime      // by line, as far as any has one: see down.go
+	skippedLife    map[string]int64 // by line: see read_skipped.go
 	watchDowntimes func(line string, record []byte)
 
 	verdicts verdicts
@@ -136,6 +137,7 @@ func (d *Detector) SetLines(names []string) {
 		if !stays {
 			to = -1
 			d.clearShelves(name)
+			delete(d.skippedLife, name)
 		}
 		moved[i] = to
 	}

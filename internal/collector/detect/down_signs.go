@@ -142,6 +142,8 @@ type lineSigns struct {
 	move    move // the latest
 	// unpolled says that a series has stopped which a dead line would still have, or whose pace is not known yet.
 	unpolled bool
+	// stateAwaited says that a link whose state is sent on change was not tested beside the other samples, as while its change is read back.
+	stateAwaited bool
 }
 
 // gather reads the witnesses as of some time. One whose last sample is later, as beside a backlog, says nothing of that time.
@@ -164,7 +166,8 @@ func (s *lineSigns) gather(witnesses []witness, now int64) {
 		}
 	}
 	// A dead line's counters are still polled, so levels are a sign of life only where there is no better one.
-	if (onlyLevels && !s.unlit || s.judgedByLevels()) && s.coded == "" {
+	byLevels := onlyLevels && !s.unlit || s.judgedByLevels() && !s.stateAwaited
+	if byLevels && s.coded == "" {
 		s.upAt = max(s.upAt, s.levelAt)
 	}
 }
@@ -181,6 +184,9 @@ func (s *lineSigns) noteStopped(w *witness, now int64) {
 		s.upAt = max(s.upAt, w.wellAt)
 	}
 	s.unpolled = s.unpolled || w.m.role != noRole || w.interval == 0
+	if o := &w.m.bindings[w.series.slot]; w.m.role == linkState && o.onChange(w.m) && !o.rare().Replaced {
+		s.stateAwaited = true
+	}
 	if w.m.role == noRole || now >= w.until+slowestCause {
 		return
 	}

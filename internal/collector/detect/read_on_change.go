@@ -58,7 +58,7 @@ func (d *Detector) OnChangeMetrics() (names []string) {
 const gnmiProfile = "openconfig"
 
 // LacksStates reports whether a stream's past could add to what is known: a line has no state, or one that is unknown or has never worked.
-// It could not where every state is repeated, or nothing suggests that any is sent on change.
+// It could not where every state is repeated and each line that gNMI streams has one, or nothing suggests that any is sent on change.
 func (d *Detector) LacksStates() bool {
 	expected, lacking, stated := len(d.OnChangeMetrics()) > 0, false, map[int32]bool{}
 	held := false
@@ -75,6 +75,10 @@ func (d *Detector) LacksStates() bool {
 	}
 	if len(stated) == 0 {
 		return expected
+	}
+	byGNMI := func(r ref) bool { return d.metrics[r.metric].config.Profile == gnmiProfile }
+	for line := range d.index { // Its device need not repeat its states, though all others do.
+		lacking = lacking || !stated[int32(line)] && slices.ContainsFunc(d.index[line].refs, byGNMI)
 	}
 	return lacking || held && len(stated) < len(d.lines)
 }
@@ -240,6 +244,9 @@ func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness)
 	if own.Replaced && s.Time <= last.Time { // A repeated write must not bring back a fault that has ended under other labels.
 		return Taken
 	}
+	if s.Time < last.Time { // It shows that the series began before it was read.
+		o.Began = min(o.Began, s.Time)
+	}
 	open := d.present()
 	if freshness != stream.Fresh && s.Time < open-int64(wire.AcceptanceLife) && m.role == linkState && m.failure(s.Value) > 0 { // The cluster may have forgotten that this was accepted.
 		own.Settled = max(own.Settled, s.Time)
@@ -323,7 +330,7 @@ func (d *Detector) withHeldStates(b *batch, id MetricID, samples []sample) []sam
 			samples = append(samples, again)
 		}
 	}
-	return samples
+	return slices.DeleteFunc(samples, func(s sample) bool { return d.awaitsReview(ref{int32(id), int32(s.slot)}, b.start) })
 }
 
 // InLabel reports whether the stream has given a state in a label. Other streams then give its other words.

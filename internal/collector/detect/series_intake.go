@@ -146,9 +146,15 @@ func (d *Detector) takeOwn(line int, st *Stream, s Sample) Outcome {
 	}
 	if (s.Freshness == stream.ReadBack || s.held) && !d.givesOnChange(st.Metric, st.Labels) {
 		d.noteSkipped(line, st, at)
+		if !s.held && refusal == Taken {
+			d.takeSkipped(line, st, s, at)
+		}
 		return Late
 	}
 	result := d.admit(line, st, stream.Sample{Time: at, Value: s.Value}, s, refusal)
+	if s.Freshness != stream.Fresh && refusal == Taken {
+		d.followSkipped(line, st, s, at)
+	}
 	if noNews := s.held && result == Late; s.Freshness != stream.ReadBack && !noNews {
 		d.noteOutcome(line, st, stream.Sample{Time: at, Value: s.Value}, result)
 	}

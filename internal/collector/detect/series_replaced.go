@@ -9,16 +9,14 @@ import (
 
 // A state that is sent on change never stops, so its own samples cannot show whether a series under other labels
 // replaces it or runs beside it. Its line's polled metrics can: it is replaced once one of them has had the same change of labels.
+// A collector that reads old states back has not seen that change. It goes by the labels that are polled now, as a relay does.
 
 // reviewReplaced follows each window, for such a state that has siblings.
 func (d *Detector) reviewReplaced(r ref, siblings []ref) {
 	m, o := d.bound(r)
 	heir := slices.IndexFunc(siblings, func(other ref) bool {
 		its := &m.bindings[other.slot]
-		return other != r && its.Source.Part == o.Source.Part && slices.ContainsFunc(d.index[o.Line].refs, func(polled ref) bool {
-			_, witness := d.bound(polled)
-			return polled.metric != r.metric && witness.Source.Relabelled(o.Source.Rest, its.Source.Rest)
-		})
+		return other != r && its.Source.Part == o.Source.Part && (d.sawRelabelling(r, its) || d.pollsOnlySuccessor(r, its))
 	})
 	if heir < 0 && o.rare().Replaced && d.staysReplaced(r, siblings) {
 		return
@@ -36,6 +34,59 @@ func (d *Detector) reviewReplaced(r ref, siblings []ref) {
 	}
 	s.forget()
 	s.Retired = true
+}
+
+// awaitsReview reports whether a state was read back in the window with some start, and is about to be found replaced or rivalled.
+// To test it first would raise an alert for a fault that may have ended long ago.
+func (d *Detector) awaitsReview(r ref, start int64) bool {
+	m, o := d.bound(r)
+	if !o.sibling || o.Source.Newest.Time >= start {
+		return false
+	}
+	if _, s, _ := d.view(r); s.Reader.LastTime != 0 {
+		return false
+	}
+	siblings, _ := d.siblings(int(o.Line), MetricID(r.metric))
+	return d.rivalled(r, siblings) || slices.ContainsFunc(siblings, func(other ref) bool {
+		its := &m.bindings[other.slot]
+		return other != r && its.Source.Part == o.Source.Part && d.pollsOnlySuccessor(r, its)
+	})
+}
+
+// sawRelabelling reports whether another metric of a state's line has gone from its labels to a sibling's.
+func (d *Detector) sawRelabelling(r ref, sibling *binding) bool {
+	_, o := d.bound(r)
+	return slices.ContainsFunc(d.index[o.Line].refs, func(polled ref) bool {
+		_, witness := d.bound(polled)
+		return polled.metric != r.metric && witness.Source.Relabelled(o.Source.Rest, sibling.Source.Rest)
+	})
+}
+
+// pollsOnlySuccessor reports whether a sibling began after a state's last sample, and the line is polled under its labels alone.
+// Had the two run side by side, they would be two links, and one that is down may well have no counters.
+func (d *Detector) pollsOnlySuccessor(r ref, sibling *binding) bool {
+	m, o := d.bound(r)
+	if !o.onChange(m) || min(sibling.Began, sibling.Source.Newest.Time) <= o.Source.Newest.Time {
+		return false
+	}
+	from, to := o.Source.Rest, sibling.Source.Rest
+	for name := range (from + "," + to).All() {
+		old, now := from.Get(name), to.Get(name)
+		if old != now && (!d.polledWith(r, name, now) || d.polledWith(r, name, old)) {
+			return false
+		}
+	}
+	return from != to
+}
+
+// polledWith reports whether some polled metric of a state's line has a label with some value.
+func (d *Detector) polledWith(r ref, name, value string) bool {
+	_, o := d.bound(r)
+	return slices.ContainsFunc(d.index[o.Line].refs, func(polled ref) bool {
+		m, s, witness := d.view(polled)
+		isPolled := polled.metric != r.metric && witness.Claimed && !witness.onChange(m) && !s.Retired
+		return isPolled && cmp.Or(witness.Source.Rest.Get(name), witness.Source.Part.Get(name)) == value
+	})
 }
 
 // staysReplaced is for when the polled metrics have gone on to yet other labels. The state is not revived until it is sent again, or they return to its own.

@@ -109,7 +109,7 @@ type Consumer struct {
 
 	layout                              atomic.Pointer[layout]
 	failed                              atomic.Bool // since the layout was last asked for
-	seeksOwnStates                      atomic.Bool // some line has only a formerState, and the past may have a later one
+	seeksOwnStates                      atomic.Bool // some line has only a state that may be outdated
 	ownBytes, badRecords                atomic.Int64
 	failureLog, badLog, keyLog, lossLog rate.Sometimes
 	silenceLog                          rate.Sometimes

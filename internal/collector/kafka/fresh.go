@@ -116,6 +116,7 @@ func (f *freshFilter) hear(at *point, now time.Time) {
 		at.here.line.misdated = true
 	}
 	if f.part == thePresent {
+		at.here.heard = true
 		at.here.lastAt, at.newest = now, at.here.line.note(at.arrival, f.duty.Window)
 	}
 }
@@ -144,12 +145,13 @@ func (f *freshFilter) siftPresent(s *feed.Sample, at *point, now time.Time) (due
 	return !isState || !f.keep(f.partition.waiting, s)
 }
 
-// siftOld is siftPresent for the backlog and the past. Of other metrics than states, the host needs only to know that it has missed the latest.
+// siftOld is siftPresent for the backlog and the past. The host tests no other metrics of the backlog than states.
+// But it needs to know which it has missed, and any may be a cause that is sent once, or the life that ends one.
 func (f *freshFilter) siftOld(s *feed.Sample, here *carried, now time.Time) (due bool) {
 	own := f.streams.find(here.line, s.Series)
 	if s.Freshness = stream.ReadBack; !f.isState(s.Series, own) {
 		here.Mixed = true
-		return f.part == theBacklog && now.Sub(s.Time) < longestPoll && s.Time.Before(now) && (own == nil || s.Time.After(own.newest.time()))
+		return f.part == theBacklog && s.Time.Before(now)
 	}
 	isNewcomer := f.part == thePast && !f.partition.reading.tellsOf(s.Line, &f.scope)
 	if isNewcomer || !f.mayHoldNode(f.number, here.line.MovedTo) || !f.noteState(s, now) {

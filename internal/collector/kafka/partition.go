@@ -70,6 +70,8 @@ type carried struct {
 
 	line    *hearing
 	garbled *garbling // see garbled.go
+	heard   bool      // in the present, by this run
+	given   bool      // the host has had a state from this partition's past
 	keyedBy string    // the line's node, if the past has had a state under its key
 	lastAt  time.Time
 }

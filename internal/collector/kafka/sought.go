@@ -16,16 +16,31 @@ const (
 	noState finding = iota
 	// A formerState came under the key of another node than the line's. Its own may have sent a later one, to another partition.
 	formerState
+	// An oldState is of the past, where it may have been left behind: a key goes to another partition when the topic grows.
+	oldState
 	ownState
 )
 
+// mayBeOutdated reports whether another partition's past may have a later state.
+func (f finding) mayBeOutdated() bool { return f == formerState || f == oldState }
+
+// staysWithStatesLocked reports whether a line's states came alone in some partition, or beside other samples that still come there.
+func (c *Consumer) staysWithStatesLocked(line string) bool {
+	for _, p := range c.partitions {
+		if here := p.Lines[line]; here != nil && here.given && (here.heard || !here.Mixed) {
+			return true
+		}
+	}
+	return false
+}
+
 // noteFoundLocked is for a state of the past. Keys tell nothing unless they name nodes.
 func (c *Consumer) noteFoundLocked(here *carried, node string) {
-	found := ownState
+	found := oldState
 	if node != "" && c.foundOwnKey && here.keyedBy != node {
 		found = formerState
 	}
-	here.line.Found = max(here.line.Found, found)
+	here.given, here.line.Found = true, max(here.line.Found, found)
 }
 
 // Sought returns the lines whose states the past may still tell of, while any partition that may have those has not been read to its start.
@@ -45,15 +60,16 @@ func (c *Consumer) Sought() map[string]bool {
 	unfinished := c.unfinishedLocked(&duty)
 	seeksOwnStates := false
 	for line, h := range c.lines {
-		if !h.Sought && h.Found != formerState {
+		if !h.Sought && !h.Found.mayBeOutdated() {
 			continue
 		}
 		readFor := c.leastReadLocked(unfinished, line, duty.NodeOf[line])
 		allRead := readFor >= c.scope.lines[line]
-		if h.Found == formerState && allRead {
+		isLatest := allRead || h.Found == oldState && c.staysWithStatesLocked(line)
+		if h.Found.mayBeOutdated() && isLatest {
 			h.Found = ownState
 		}
-		seeksOwnStates = seeksOwnStates || h.Found == formerState
+		seeksOwnStates = seeksOwnStates || h.Found.mayBeOutdated()
 		switch {
 		case !h.Sought:
 		case allRead, c.needNotWaitLocked(line, h, &duty, readFor):
@@ -70,7 +86,7 @@ func (c *Consumer) Sought() map[string]bool {
 func (c *Consumer) needNotWaitLocked(line string, h *hearing, duty *Duty, readFor int32) bool {
 	inherited, overdue := duty.Inherited[line], h.SoughtFor >= longestSought
 	switch {
-	case h.Found == formerState, h.Found == ownState && readFor == catchingUp:
+	case h.Found.mayBeOutdated(), h.Found == ownState && readFor == catchingUp:
 		return inherited || overdue
 	case h.Found == ownState: // A link that is down may be an unused port. Its anchors say so, or else an earlier record shows that it has worked.
 		return inherited || overdue || !c.host.HasUnprovenState(line)

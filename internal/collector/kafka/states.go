@@ -28,6 +28,7 @@ type seriesName struct {
 // oldStates holds samples of states that are sent only on change, until all later records have been read.
 // Given to the test one by one, they would page for faults that are over. It has each series' last sample of each value, newest first.
 // Samples so old that their acceptance may be forgotten count apart, since they show how long a link has been down.
+// It also has the first of all, which shows whether two series of a line ran side by side.
 type oldStates map[seriesName][]feed.Sample
 
 // add reports whether there was room for a sample, and how many others it has displaced.
@@ -39,7 +40,7 @@ func (o oldStates) add(s feed.Sample, now time.Time) (added bool, displaced int)
 	}
 	all := slices.Insert(before, 0, s)
 	slices.SortStableFunc(all, func(a, b feed.Sample) int { return b.Time.Compare(a.Time) })
-	kept := all[:0]
+	kept, first := all[:0], all[len(all)-1]
 	ancient := func(one feed.Sample) bool { return now.Sub(one.Time) > wire.AcceptanceLife }
 	for _, one := range all {
 		alike := func(k feed.Sample) bool {
@@ -48,6 +49,9 @@ func (o oldStates) add(s feed.Sample, now time.Time) (added bool, displaced int)
 		if len(kept) < mostValues && !slices.ContainsFunc(kept, alike) {
 			kept = append(kept, one)
 		}
+	}
+	if first.Time.Before(kept[len(kept)-1].Time) {
+		kept = append(kept, first)
 	}
 	o[name] = kept
 	return true, len(all) - len(kept)

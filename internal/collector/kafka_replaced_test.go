@@ -1,0 +1,75 @@
+package collector
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// inModemPlant has L1's states and counters labelled with its modem's serial number. Each step gives a serial and a state.
+// A new collector then reads the states back, but not the old counters. play polls some serials, and returns L1's story.
+func inModemPlant(t *testing.T, away time.Duration, steps [][2]string, test func(p *plant, set func(serial, state string), play func(serials ...string) string)) {
+	inPlant(t, func(p *plant) { p.nodes, p.partitions = 0, 1 }, func(p *plant) {
+		set := func(serial, state string) {
+			p.say(0, "onu,line=L1,serial=%s state=%q %d", serial, state, time.Now().UnixNano())
+			p.stream(time.Second)
+		}
+		p.stop()
+		for _, step := range steps {
+			set(step[0], step[1])
+			time.Sleep(2 * window)
+		}
+		time.Sleep(away)
+		p.data = p.t.TempDir()
+		p.restartAfter(0)
+		p.takeMetricConfig("metrics: {onu_state: {measures: state, on_change: true}}")
+		test(p, set, func(serials ...string) string {
+			before := len(p.sent())
+			for range 16 {
+				for _, serial := range serials {
+					p.say(0, "onu,line=L1,serial=%s in_errors=7", serial)
+				}
+				p.stream(window / 2)
+			}
+			return story(p.sent()[before:], 1)
+		})
+	})
+}
+
+func TestAReplacedModemsStateThatIsReadBackHidesNoCutAndRaisesNoAlert(t *testing.T) {
+	t.Parallel()
+	for _, last := range []string{"dying-gasp", "los"} {
+		for _, away := range []time.Duration{time.Minute, time.Hour} {
+			for _, between := range [][][2]string{nil, {{"B", "up"}, {"B", last}}} {
+				t.Run(fmt.Sprint(last, away, between), func(t *testing.T) {
+					steps := append(append([][2]string{{"A", "up"}, {"A", last}}, between...), [2]string{"C", "up"})
+					inModemPlant(t, away, steps, func(p *plant, set func(_, _ string), play func(...string) string) {
+						wantLetters(p.t, play("C"), `\?*\.+`)
+						set("C", "los")
+						wantLetters(p.t, play("C"), `A+`)
+						set("C", "up")
+						wantLetters(p.t, play("C"), `\.+`)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestALinkThatIsReadBackBesideAnotherIsNotTakenForReplaced(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		steps  [][2]string
+		polled []string
+	}{
+		"both are polled":         {[][2]string{{"A", "up"}, {"B", "up"}, {"A", "los"}, {"B", "up"}}, []string{"A", "B"}},
+		"it has no more counters": {[][2]string{{"A", "up"}, {"B", "up"}, {"A", "los"}}, []string{"B"}},
+		"the other has flapped":   {[][2]string{{"A", "up"}, {"B", "up"}, {"A", "los"}, {"B", "los"}, {"B", "up"}}, []string{"B"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inModemPlant(t, time.Hour, c.steps, func(p *plant, _ func(_, _ string), play func(...string) string) {
+				wantLetters(p.t, play(c.polled...), `\?*A+`)
+			})
+		})
+	}
+}
