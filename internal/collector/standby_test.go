@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -202,6 +203,18 @@ func TestAReplicasAnswerDoesNotReplaceALostProbe(t *testing.T) {
 			t.Errorf("%d of 100 windows alerted, and %d were blind", alerting, blind)
 		}
 	})
+}
+
+// An alert for partial loss ends at a hint of a repair, so the line is blind in its longer pauses.
+func TestKnownIssueAPolledLineThatLosesAQuarterOfItsProbesIsOftenOnlyBlind(t *testing.T) {
+	var alerting int
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.pingTwice(30, 0, "a", "b")
+		b.pingTwice(100, 0.25, "a", "b")
+		alerting, _ = b.pingTwice(100, 0.25, "a", "b")
+	})
+	knownbug.Shows(t, alerting < 80, "%d of 100 windows alerted", alerting)
 }
 
 func TestAProbesChangeOfReplicaCostsNoVerdict(t *testing.T) {
