@@ -51,10 +51,10 @@ func (h *shelf) review(alike []*series, polls *polledLabels, now second) {
 			if old.replaced || !polls.changed(from, to) {
 				continue
 			}
-			if next.replaced { // The polls have gone back to its labels.
+			if next.replaced && polls.firstUnpolled(next.Labels) == "" { // The polls have gone back to its labels.
 				next.revive(now)
 			}
-			old.replaced = h.follows(next, old, alike)
+			old.replaced = !next.replaced && h.follows(next, old, alike)
 		}
 	}
 }
@@ -62,7 +62,7 @@ func (h *shelf) review(alike []*series, polls *polledLabels, now second) {
 // follows reports whether a series began after another's last change, and has the later value. If they ran side by side, they are two links.
 func (h *shelf) follows(next, old *series, alike []*series) bool {
 	changed := old.values[old.newest()].at
-	if next.born <= old.born || next.values[next.newest()].at < changed {
+	if next.values[next.newest()].at < changed {
 		return false
 	}
 	rest := h.identity(next).Rest

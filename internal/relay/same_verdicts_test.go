@@ -14,6 +14,8 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 const plantConfig = "version: 1\nmetrics:\n  link_up: {on_change: true}\n  session_seconds: {ignore: true}\n"
@@ -260,4 +262,25 @@ func TestALineThatTheRelayHasNotHeardOfIsNotHealthy(t *testing.T) {
 			tw.tellRelay(tw.lines)
 		}
 	})
+}
+
+func TestKnownIssueACopyOfARelaysDataGivesANewCollectorOldStates(t *testing.T) {
+	member := ""
+	synctest.Test(t, func(t *testing.T) {
+		p, saved := newPlant(t, 1), t.TempDir()
+		must.Do(os.CopyFS(saved, os.DirFS(p.data)))
+		time.Sleep(time.Second)
+		p.flip("a")
+		p.stopMember()
+		p.stopRelay()
+		p.data, p.member = saved, newJudge(plantConfig)
+		p.startRelay()
+		p.startMember()
+		for range 15 {
+			p.at(3 * time.Second)
+			p.poll()
+			_, member = p.close()
+		}
+	})
+	knownbug.Shows(t, member[0] == '.', "a link that is down reads healthy: %s", member)
 }

@@ -25,6 +25,8 @@ const (
 	bytesASecond, bytesAtOnce = 2 << 20, 64 << 20
 	// heldDiscount lets the held values come that much faster. Few of them are tested, and every edit brings them all.
 	heldDiscount = 8
+	// crowdedFor is how long a connection lasts in which a line has had no room.
+	crowdedFor = time.Minute
 	// batchSize bounds how long the host is held at a time.
 	batchSize = 512
 )
@@ -40,6 +42,7 @@ type intake struct {
 	after uint64
 	// opening is nil once the present connection has restored the states.
 	opening *opening
+	begun   time.Time
 	// lacking is for the subscription's, which does not have it yet if lackingChanged is set.
 	lacking        map[string]lack
 	lackingChanged bool
@@ -85,7 +88,7 @@ func (in *intake) begin(lines map[string]bool, lacking map[string]lack, reconfig
 	for _, series := range in.series {
 		series.held, series.next = false, nil
 	}
-	in.opening = newOpening(in.after, reconfigured)
+	in.opening, in.begun = newOpening(in.after, reconfigured), time.Now()
 }
 
 // frame takes any but a KindPing.
@@ -147,10 +150,15 @@ func (in *intake) take(body []byte) error {
 		return err
 	}
 	in.after = place
-	if in.opening == nil && in.defined-in.opened > max(mostAdded, in.opened/2) {
+	if in.opening == nil && in.needsOpening() {
 		return errManyAdded
 	}
 	return nil
+}
+
+// needsOpening reports whether it is time to learn which series the relay has dropped.
+func (in *intake) needsOpening() bool {
+	return in.defined-in.opened > max(mostAdded, in.opened/2) || in.refused != "" && time.Since(in.begun) > crowdedFor
 }
 
 // find returns nil for a series that is not defined, or not of a line that this relay may feed.
