@@ -56,14 +56,13 @@ func newThrift() *thrift {
 func (t *thrift) review() {
 	// The runtime collects every two minutes in any case. Doing so just before returns the free pages too.
 	t.seldom.Do(debug.FreeOSMemory)
-	t.fitGarbage()
-
 	used, known := processorTime()
+	share := float64(used-t.used) / float64(time.Since(t.reviewed))
+	t.used, t.reviewed = used, time.Now()
+	t.fitGarbage(known && share > strainedShare)
 	if mostThreads() < 2 || !known {
 		return
 	}
-	share := float64(used-t.used) / float64(time.Since(t.reviewed))
-	t.used, t.reviewed = used, time.Now()
 	switch {
 	case share > busyShare:
 		runtime.GOMAXPROCS(mostThreads())
@@ -75,7 +74,10 @@ func (t *thrift) review() {
 // A heap of over usualHeap gets no more room for garbage than that one, down to a quarter of the usual share. It is mostly series, which make none.
 const usualHeap = 64 << 20
 
-func (t *thrift) fitGarbage() {
+// A collector that takes over strainedShare of a core has the usual share whatever its heap. While many series are new, collecting would take most of its time.
+const strainedShare = 0.5
+
+func (t *thrift) fitGarbage(strained bool) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -83,7 +85,11 @@ func (t *thrift) fitGarbage() {
 	metrics.Read(now)
 	percent, live := now[0].Value.Uint64(), now[1].Value.Uint64()
 	t.usualGarbage = cmp.Or(t.usualGarbage, percent)
-	if fitting := t.usualGarbage * usualHeap / min(max(live, usualHeap), 4*usualHeap); fitting != percent {
+	fitting := t.usualGarbage * usualHeap / min(max(live, usualHeap), 4*usualHeap)
+	if strained {
+		fitting = t.usualGarbage
+	}
+	if fitting != percent {
 		debug.SetGCPercent(int(fitting))
 	}
 }

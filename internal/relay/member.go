@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// stalledFor is how long a member may take over FullChunk bytes, or leave out its pings.
+	// stalledFor is how long a member may leave out its pings.
 	stalledFor = 10 * time.Second
+	// busyFor is how long one that pings may take over FullChunk bytes. A new connection would only give it more to read.
+	busyFor = time.Minute
 	// sendPause gathers small writes into one packet, and bounds what a member's pings can cost.
 	sendPause = 20 * time.Millisecond
 	// framesAtOnce bounds what a stalled member keeps in memory after the queue has dropped it.
@@ -68,7 +70,7 @@ func (r *Relay) serveMember(ctx context.Context, socket net.Conn, conn *tls.Conn
 	defer r.dismiss(m, who.Name)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() { m.readPings(); cancel() }()
+	go func() { m.readPings(); cancel(); socket.Close() }()
 
 	if err := m.write(opening.frames); err != nil {
 		return err
@@ -197,7 +199,7 @@ func (r *Relay) sendThrough(m *member, through uint64) error {
 
 func (m *member) write(bytes []byte) error {
 	for len(bytes) > 0 {
-		_ = m.conn.SetWriteDeadline(time.Now().Add(stalledFor))
+		_ = m.conn.SetWriteDeadline(time.Now().Add(busyFor))
 		written, err := m.conn.Write(bytes[:min(len(bytes), relayed.FullChunk)])
 		if err != nil {
 			return err
