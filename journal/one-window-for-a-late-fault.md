@@ -8,7 +8,7 @@ So members that restarted, reconnected or lagged by different times each found a
 1. **A sample keeps the window in which it was confirmed.** After a stop of any length, the next run reports on that window, and the fault is a late alert or in the addendum.
 2. **A clear fault that was found by late samples is repeated** until the cluster has alerted, or for a minute, after which no member takes those samples any more.
    The repeats begin only once the cluster has decided the first window without an alert. So members that are equally late repeat nothing, and nor do those in an outage.
-   A [relay's](../internal/collector/late_faults.go) members are back within seconds, so they do not wait for that word.
+   Members that have lost a relay are back within seconds, so they do not wait for that word.
 
 The alert comes in the window in which the majority's last member gets the samples. That is no later than it would if all were as late as that one.
 

@@ -13,3 +13,4 @@ To test every overtaken sample, as a gauge's are, would have needed a list of th
 
 **Cost.** Up to 96 bytes for a counter that has had gaps. They are not saved, so a restart between the live polls and the backlog forgets them.
 A delta sum's backlog is still refused after a long gap, and the log says so.
+`BenchmarkWindow` took 107, 103 and 103 ns a sample before, and 103, 125 and 104 after, in turns on a busy machine. It has no late samples.
