@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 
@@ -171,5 +172,44 @@ func TestADeadLinesErrorsKeepTheirLevelThroughAMove(t *testing.T) {
 		b = heirOf(t, b, nil)
 		wantStory(t, b.feedLevels(200, healthy, dead), 3, `\?*A+`)
 		wantStory(t, b.feedLevels(100, healthy, healthy), 3, `[?A]{0,25}\.+`)
+	})
+}
+
+// The old collectors are dead, and had found L3 slower than its usual 85 ms. The new one measures it as they did when it was well.
+// It may be repaired, or as much nearer and still faulty. So it is blind until it falls by its fault, or is accepted.
+func TestAFaultyDelayThatMayHaveMovedToAShorterPathIsBlind(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 78))
+			fault, further := 30+random.IntN(40), float64(random.IntN(2)*10)
+			stored, usual := gauge("rtt_ms", 85.5, 0.1), rtt(85+further)
+			b := newBenchKeeping(t, "", stored)
+			b.tell(troubleOf(l3, l3))
+			b.answering(blamed(stored, float32(fault)))
+			wantStory(t, b.feedLevels(80, usual, usual), 3, `\?+`)
+			after := rtt(85 + further - float64(fault))
+			if seed%2 == 0 {
+				b.assign(acceptingL3())
+				after = usual
+			}
+			wantStory(t, b.feedLevels(80, usual, after), 3, `\?{0,45}\.+`)
+		})
+	}
+}
+
+// No path is shorter by more than its length, and a collector that has only lost its disk has the same path.
+func TestADelayThatIsBackAtItsAnchorIsRepairedIfNoPathCouldHideItsFault(t *testing.T) {
+	type history struct {
+		fault    float32
+		familiar bool
+	}
+	eachCase(t, map[string]history{"a large fault": {fault: 100}, "a lost disk": {45, true}}, func(t *testing.T, _ string, h history) {
+		stored := gauge("rtt_ms", 85.5, 0.1)
+		b := newBenchKeeping(t, "", stored)
+		b.cluster.familiar = h.familiar
+		b.tell(troubleOf(l3, l3))
+		b.answering(blamed(stored, h.fault))
+		wantStory(t, b.feedLevels(80, rtt(85), rtt(85)), 3, `\?{0,45}\.+`)
 	})
 }

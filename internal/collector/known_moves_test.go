@@ -28,20 +28,6 @@ func TestLimitASmallRiseInDelayJustBeforeAMoveIsLearnt(t *testing.T) {
 	})
 }
 
-// The old collectors are dead, and had found L3 45 ms slower than its usual 85. The new one measures every line as they did when it was well.
-// Either L3 is repaired, or it is 45 ms nearer to this collector and still faulty. Anchors, news and samples are the same for ever.
-// A repaired line at its usual level is an ordinary healthy one, and must read so. So the faulty one does too.
-func TestLimitAFaultyDelayThatMovesToAShorterPathPassesForRepaired(t *testing.T) {
-	type world struct{ nearer, fault float64 }
-	eachCase(t, map[string]world{"repaired": {}, "faulty": {nearer: 45, fault: 45}}, func(t *testing.T, _ string, w world) {
-		stored := gauge("rtt_ms", 85.5, 0.1)
-		b := newBenchKeeping(t, "", stored)
-		b.tell(troubleOf(l3, l3))
-		b.answering(blamed(stored, 45))
-		wantStory(t, b.feedLevels(80, rtt(85), rtt(85-w.nearer+w.fault)), 3, `\?{0,45}\.+`)
-	})
-}
-
 // The old collectors are dead. Either L3 has died with them, or it works and a filter keeps its new collectors' probes from it alone.
 // Anchors, news and samples are the same for ever. A dead line that has worked is a clear fault, and must alert. So the other does too.
 func TestLimitASuccessorBlamesALineThatItCannotReach(t *testing.T) {

@@ -33,6 +33,8 @@ type check struct {
 	place *place
 	// near says that it is among those of the collectors who measured the anchor.
 	near bool
+	// hidden says that its delay has seemed well here from the start, and may only have its fault on a shorter path: see locate.
+	hidden bool
 	// leeway is how much further it may then be all the same, unless its own committee measured the anchor.
 	leeway float32
 	// vote is its part in places.misfits.
@@ -294,7 +296,7 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 // Either its earlier collectors are finding it, or it has lasted and is too large for this collector's place, or for any.
 func (c *check) knownFault(l *line, s detect.Series) float32 {
 	switch {
-	case c.told.Has(anchor.Distrusted), c.guessed:
+	case c.told.Has(anchor.Distrusted), c.guessed, c.hidden:
 	case l.watched && !c.shifted && c.told.Has(anchor.Blamed):
 		return c.anchor(l).Sizes[anchor.Fault]
 	case s.Alerting(), c.place != nil && c.place.single && !l.found:

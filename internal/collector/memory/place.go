@@ -152,14 +152,14 @@ func (m *Memory) placeFor(l *line, s detect.Series, told *anchor.Anchor) *place 
 }
 
 // locate gives a check its place. That is the collector's, unless this leaves it open whether a fault that the cluster has found is still there.
-// The first level that was measured here may then have the fault, or be that of a repaired line on a longer path. So the line
+// The first level that was measured here may then be that of a repaired line, or have the fault on a shorter path. So the line
 // is blind at that level, unless others still find its fault. A fall from it by about the size of the fault is a repair.
 func (c *check) locate(l *line, s detect.Series, common *place) {
 	c.leeway = s.Allowance(&c.told) * leewayShare
-	c.place, c.near = common, common.near(s, &c.told, c.leeway)
+	c.place, c.near, c.hidden = common, common.near(s, &c.told, c.leeway), false
 	offset, measured := s.Offset(&c.told)
 	size := c.told.Sizes[anchor.Fault]
-	if common == nil || !measured || size == 0 || s.Own() || c.told.Has(anchor.Distrusted) {
+	if !measured || size == 0 || s.Own() || c.told.Has(anchor.Distrusted) {
 		return
 	}
 	outside := s.Fit(c.anchor(l)) == detect.Outside
@@ -169,10 +169,30 @@ func (c *check) locate(l *line, s detect.Series, common *place) {
 		l.seen[s.Name] = seen
 	}
 	met := *seen.Met
-	open := outside && common.fault(s, &c.told, s.Allowance(&c.told)) == 0
-	if fallen := (met - offset) / size; open && met-c.told.Sizes[anchor.Above] >= mostOf*size && (fallen < 1-mostOf || fallen > mostOf) {
-		c.place, c.near = &place{met - size, met - size, met - size, true}, false
+	surelyFaulty := common != nil && outside && common.fault(s, &c.told, s.Allowance(&c.told)) > 0
+	mayBeFurther := common != nil && outside && met-c.told.Sizes[anchor.Above] >= mostOf*size
+	mayBeNearer := met == 0 && c.mayBeNearer(l, common)
+	if mayBeNearer && common != nil {
+		met = common.Usual
 	}
+	fallen := (met - offset) / size
+	switch {
+	case surelyFaulty:
+	case mayBeNearer, mayBeFurther && (fallen < 1-mostOf || fallen > mostOf):
+		c.place, c.near, c.hidden = &place{met - size, met - size, met - size, true}, false, mayBeNearer
+	}
+}
+
+// mayBeNearer reports whether a shorter path could hide the whole of a delay's fault from this collector, which has never seen it.
+// No path takes less than no time, so a fault that is larger than the delay here cannot be hidden.
+func (c *check) mayBeNearer(l *line, common *place) bool {
+	level := c.told.Level
+	if common != nil {
+		level += common.Usual
+	}
+	measuredItself := !l.moved && l.past&anchor.Familiar != 0
+	wouldSeeIt := measuredItself || c.fitted || c.witnessed || c.shifted
+	return !wouldSeeIt && c.told.Sizes[anchor.Fault] < level
 }
 
 // move makes an anchor the one that this collector would have learnt. A line that is not known to be faulty may also be where it was.
