@@ -1,6 +1,9 @@
 package detect
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A line that settles after it is switched on changes its level too. So a change during the warm-up is
 // taken for a fault only if it is large, is for the worse, and leaves the line worse than its neighbours.
@@ -13,6 +16,8 @@ const (
 	fewestNeighbours = 10
 	// mostNeighbours bounds how many are looked at.
 	mostNeighbours = 256
+	// A line that has kept one value for settledAfter windows has settled.
+	settledAfter = 15
 )
 
 // usualLevels returns those that only poorShare of the lines are better than, and worse than, or NaN if no young series could use them.
@@ -136,4 +141,18 @@ func (t *sideTest) fellYoung() bool {
 		fall = min(math.Abs(t.values[0]-b.Level), math.Abs(t.values[1]-b.Level))
 	}
 	return fall > max(-m.moveOf(-earlyTolerances, b.Level), 2*t.bound)
+}
+
+// leftConstant reports whether a young baseline that has only had one value is now past its tolerance. It then ages, and learns nothing.
+// A flag needs several samples to show a fault. So young a series would take each for a habit, or for noise, that explains the next.
+func (s *series) leftConstant(m *metric) bool {
+	b := &s.Baseline
+	young := b.Age >= settledAfter && b.Age < 2*WarmUp
+	if !young || b.Noise > 0 {
+		return false
+	}
+	countsErrors := m.errors() && b.Varied // A healthy line has bursts of those.
+	plainGauge := !s.Reader.Counter && !countsErrors && m.role == noRole
+	mayFall := s.Retried && b.Age < WarmUp
+	return plainGauge && !mayFall && slices.ContainsFunc(m.sides, func(side int) bool { return s.Counts[side].Run > 0 && s.Sides[side].Harmful })
 }

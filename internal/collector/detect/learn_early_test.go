@@ -145,3 +145,32 @@ func TestShortFaultsJustAfterTheWarmUpDeafenNoOtherLine(t *testing.T) {
 		}
 	}
 }
+
+func TestAFaultInASteadyGaugeIsFoundAtAnyAgeAfterItHasSettled(t *testing.T) {
+	type gauge struct {
+		name         string
+		well, faulty float64
+	}
+	gauges := []gauge{{"onu_online", 1, 0}, {"pppoe_connected", 1, 0}, {"onu_alarm", 0, 1}, {"channels", 4, 0}, {"value", 100, 50}}
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 78))
+		g, every, onset := gauges[random.IntN(len(gauges))], []int{1, 10, 30}[random.IntN(3)], settledAfter+random.IntN(30)
+		b := newBench(t, 1+random.IntN(12), Config{})
+		b.metric = g.name
+		poll := max(every, 10)
+		polled := func(line, second int) float64 {
+			switch {
+			case second%every != 0:
+				return noSample
+			case line == 0 && second >= onset*poll:
+				return g.faulty
+			}
+			return g.well
+		}
+		for b.window*10 < (onset+60)*poll {
+			if p := b.next(polled)[0]; b.window*10 > (onset+15)*poll && p > alertAt {
+				t.Fatalf("seed %d: %s, polled every %d s, has been faulty since poll %d, and has p = %g in window %d", seed, g.name, every, onset, p, b.window)
+			}
+		}
+	}
+}

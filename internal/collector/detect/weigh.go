@@ -242,8 +242,9 @@ func (s *series) test(m *metric, samples []sample, at *moment, buffers *scratch)
 	if c := &s.Counts[limit]; p <= alertAt && !alerting { // It is withheld, but may be a fault, so it teaches no bursts.
 		c.History.Fresh, c.History.Spoilt = tally{Samples: c.History.Fresh.Samples}, c.Run > 0
 	}
+	mayBeFault := !alerting && s.leftConstant(m) // Its samples count once it is back.
 	for check := range s.Counts {
-		if c := &s.Counts[check]; c.History.Fresh.Samples > 0 {
+		if c := &s.Counts[check]; c.History.Fresh.Samples > 0 && (check == limit || !mayBeFault) {
 			c.History.advance(alerting || check != limit && (s.Fault.Probation > 0 || s.shaken == probation), c.Run > 0)
 		}
 	}

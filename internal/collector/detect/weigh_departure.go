@@ -151,7 +151,13 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		s.Value, s.Expected = b.Last, t.anchor
 	}
 	doubtful = doubtful || t.afresh && told > alertAt || warm && told > alertAt && p <= alertAt && s.Sides[high].Lasted > spell
-	if roams := math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && s.Fault.Probation == 0 && read && !t.misleads() && !t.outage && !at.trial {
+	roams := math.Abs(b.Last-b.Level) < t.roam
+	healthy := (p > suspectAt || roams) && s.Fault.Probation == 0 && !t.outage
+	switch {
+	case !healthy, !read, at.trial, t.misleads():
+	case s.leftConstant(m):
+		b.Age++
+	default:
 		jumped := b.learn(m, &t.reference, sorted, previous, elapsed)
 		if b.reelIn(m, &t.reference); jumped {
 			s.endExcursions()
