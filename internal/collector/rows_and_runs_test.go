@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -99,18 +101,44 @@ func TestALineIsNeverHealthyBetweenItsFaultyTargetsRuns(t *testing.T) {
 	})
 }
 
-// One poller visits two targets in runs of 70 polls, and the second has a fault. The other reports on whichever of two uplinks
-// a line is using, and that line works whenever it is on the first. Labels and samples are the same for ever.
-// A line on its good uplink is an ordinary healthy one. So a target that has been gone for long enough must count for nothing.
-func TestLimitAFaultyTargetThatIsSeldomPolledLooksLikeAnUplinkThatIsOutOfUse(t *testing.T) {
+// A poller visits its targets in long runs, and the second has a fault from poll 240 on. The others' runs are no repair.
+func TestALineIsNotHealthyUntilItsSeldomPolledTargetIsSeenWell(t *testing.T) {
 	lengthy.Test(t)
-	eachCase(t, map[string]func(poll int) int{
-		"runs":    func(poll int) int { return poll / 70 % 2 },
-		"uplinks": func(poll int) int { return pick(poll%140 < 70, 0, 1) },
-	}, func(t *testing.T, _ string, targetOf func(int) int) {
+	type round struct{ targets, run int }
+	rounds := map[string]round{"2 by 70": {2, 70}, "2 by 150": {2, 150}}
+	for seed := range uint64(6) {
+		random := rand.New(rand.NewPCG(seed, 78))
+		rounds[fmt.Sprint("seed ", seed)] = round{2 + random.IntN(2), 30 + random.IntN(90)}
+	}
+	eachCase(t, rounds, func(t *testing.T, _ string, c round) {
+		b, random := newBench(t, "", assignment(0, names(0, 1))), rand.New(rand.NewPCG(1, 4))
+		targetOf := func(poll int) int { return poll / c.run % c.targets }
+		b.pollTargets(260+2*c.targets*c.run, targetRow, 14, random, targetOf)
+		faulty := alertsIn(b.sent(), 0)[240:]
+		wantLetters(t, faulty, `[.?]*A[A?]+`)
+		polled := 0
+		for at := range faulty {
+			polled = pick(targetOf(240+at) == 1, polled+1, 0)
+			if found := at > 20 && polled > 7; found && faulty[at] != 'A' {
+				t.Fatalf("with %+v, the line does not alert in poll %d of the faulty target's run: %s", c, polled, faulty)
+			}
+		}
+		b.pollTargets(2*c.targets*c.run, targetRow, 0, random, targetOf)
+		if repaired := alertsIn(b.sent(), 0); strings.Count(repaired[len(repaired)-c.run:], ".") < c.run-5 {
+			t.Errorf("after the repair of one of %+v, the line reads %s", c, repaired[240+len(faulty):])
+		}
+	})
+}
+
+// Labels that are new to a line look like those of a device that was replaced to repair it.
+func TestKnownIssueAGoodTargetsFirstRunPassesForARepair(t *testing.T) {
+	lengthy.Test(t)
+	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
-		b.pollTargets(420, targetRow, 14, rand.New(rand.NewPCG(1, 4)), targetOf)
-		wantLetters(t, alertsIn(b.sent(), 0)[270:], `A{10}\?{0,3}\.{67,70}.{0,7}A+`)
+		b.pollTargets(300, targetRow, 14, rand.New(rand.NewPCG(1, 4)), func(poll int) int { return pick(poll < 270, 1, 0) })
+		got := alertsIn(b.sent(), 0)[260:]
+		wantLetters(t, got, `A{10}.*`)
+		knownbug.Shows(t, strings.Contains(got, "."), "a line whose faulty target is no longer polled reads %s", got)
 	})
 }
 

@@ -76,6 +76,8 @@ type rarities struct {
 	Yielded bool
 	// pausedAt is the time of its last sample, while its line goes on by another series in its place: see series_runs.go.
 	pausedAt int64
+	// targets is nil until its labels change: see series_targets.go.
+	targets *targets
 	// Its verdict stands until standsUntil, since a replica is about to take over. Until untestedUntil, a rival's samples are coming.
 	standsUntil, untestedUntil int64
 	// These are the time of its last sample that was over MaxDelay old, and the gap before that: see read_slow_polls.go.

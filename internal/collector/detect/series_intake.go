@@ -398,6 +398,9 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	}
 	move := d.rowMove(st, one.Value, o.Source.Offer(*st.id, &odd.rival, one, arrived, interval))
 	if move == stream.TakeOver && !replica {
+		if d.mayBeOtherTarget(st, one) {
+			return d.splitTarget(st)
+		}
 		move = d.runMove(st, one)
 	}
 	own, source := one.Value, o.Source.Newest.Value
