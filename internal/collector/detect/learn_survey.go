@@ -56,6 +56,10 @@ func (d *Detector) SurveyInto(all []Series, line int) []Series {
 		latest = max(latest, s.Reader.LastTime)
 	}
 	shown := showsNothing
+	var down holes
+	if o := d.downtimeOf(line); o != nil {
+		down = o.Holes
+	}
 	all = slices.Grow(all[:0], len(d.index[line].refs))
 	for _, r := range d.index[line].refs {
 		m, s, o := d.at(r)
@@ -67,7 +71,7 @@ func (d *Detector) SurveyInto(all []Series, line int) []Series {
 		if one.behind = time.Duration(latest - s.Reader.LastTime); one.behind <= 4*max(one.Interval, window)+time.Minute {
 			shown = max(shown, m.liveness)
 		} else {
-			one.Stopped = !one.Alerting() && !s.missed(m, o, latest)
+			one.Stopped = !one.Alerting() && !s.missed(m, o, latest) && !down.excuse(m, s, latest)
 		}
 		all = append(all, one)
 	}
@@ -86,6 +90,14 @@ func (s Series) SetOwn(own bool) { s.series().Own = own }
 
 // Current reports whether the series' samples are coming.
 func (s Series) Current() bool { return s.series().Until >= (s.d.buffer.closed+1)*s.d.buffer.length }
+
+// PassedOver reports whether its last sample was of its line's time down, and so was not tested.
+func (s Series) PassedOver() bool { return s.series().Passed }
+
+// Lifeless reports whether it is a level that has no reading, or has only had that of a dead line.
+func (s Series) Lifeless() bool {
+	return s.m.role == noRole && (s.series().Reach == unreached || s.series().lifeless(s.m))
+}
 
 // Level returns that of its last window.
 func (s Series) Level() float64 { return s.series().Baseline.Last }

@@ -215,6 +215,12 @@ func (c *check) proven(l *line, s detect.Series) bool {
 	return s.Current() && s.Calm() && c.calm.lasts(need) || c.watched.lasts(spell{mostTries * calmWindows, mostTries * max(need.polls, levelPolls)})
 }
 
+// standsStill reports whether a series' last sample was of its line's time down, and so says nothing of what its anchor holds.
+func (c *check) standsStill(l *line, s detect.Series) bool {
+	holdsSomething := c.told.Kind != anchor.NoLevel || c.told.Has(anchor.Worked)
+	return s.PassedOver() && holdsSomething && !l.founder
+}
+
 // follow takes a window into the check of a series that has had samples.
 func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *News, faulty, vouched bool) {
 	a := c.anchor(l)
@@ -249,7 +255,8 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 		l.seen[s.Name] = seen
 	}
 	vouched = vouched && !a.Has(anchor.Stopped) // The others pass the line without this series.
-	c.outvoted = (c.outvoted + 1) * oneIf(!within && vouched)
+	// A dead reading is no sign of other units. The others may know that the line is off, before this collector does.
+	c.outvoted = (c.outvoted + 1) * oneIf(!within && vouched && !s.Lifeless())
 	foreign := !own && m.places.foreign(c, s, fit) && !within && !blamed
 
 	switch {

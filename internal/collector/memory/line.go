@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/anchor"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // A line has a series that is not Own, or may have one that this collector has yet to be sent.
@@ -48,6 +49,7 @@ type line struct {
 	alerts   bool  // and that was reported
 	well     bool  // most of its committee called it healthy
 	passedIn int64 // the last window in which it was called healthy
+	offIn    int64 // the last in which it had no power
 }
 
 func newLine() *line {
@@ -69,6 +71,12 @@ func (l *line) due(window int64, well, faulty bool) bool {
 // settled reports whether the last answer says where any fault that the line has now is.
 func (l *line) settled(faulty bool) bool {
 	return !faulty || l.past&anchor.Faulty != 0 && (l.past&anchor.Unexplained == 0 || l.explained)
+}
+
+// vouched reports whether an honest member that was sure of the line has passed it, in a window in which this collector did not.
+// The first news may be of a window that this collector passed itself, before it lost its disk.
+func (l *line) vouched(news *News) bool {
+	return l.well && news.Fresh && news.Window > l.passedIn && news.Window >= l.since
 }
 
 // trusts reports whether a series' baseline is known to be a healthy level.
@@ -168,7 +176,12 @@ func (m *Memory) doubt(window int64, position int, l *line, news *News) (worst D
 func (m *Memory) advance(window int64, position int, l *line, news *News) (over bool) {
 	l.since, l.reported = cmp.Or(l.since, window), news.Reported.Has(uint32(position))
 	l.moved = l.moved || !l.reported
-	l.well = news.Well(position)
+	// The cluster has an off line as neither faulty nor blind, though nobody has seen it well.
+	off := m.detector.Cause(position) == wire.PowerLost
+	if off {
+		l.offIn = window
+	}
+	l.well = news.Well(position) && !off && news.Window >= l.offIn
 	faulty, blind := news.Faulty.Has(uint32(position)), news.Blind.Has(uint32(position))
 	covered := news.Told && news.Window >= l.since-1
 	if l.restarted && !l.reconfigured && (l.clear || covered && news.Well(position)) {
@@ -185,18 +198,22 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 	l.found = faulty && !blind
 	l.watched = !l.reported && news.Fresh && l.found
 	l.explained = faulty && (l.explained || l.clear && m.detector.Worsened(position, l.trusts))
-	// An honest member that was sure of the line has passed it, in a window in which this collector did not.
-	// The first news may be of a window that this collector passed itself, before it lost its disk.
-	vouched := news.Well(position) && news.Fresh && news.Window > l.passedIn && news.Window >= l.since
+	vouched := l.vouched(news)
 	for _, c := range p.missing {
-		c.missing, c.calm = c.missing+m.window, spell{} // A guess lapses while its series is not calm.
+		if !off {
+			c.missing += m.window
+		}
+		c.calm = spell{} // A guess lapses while its series is not calm.
 		c.excused = !c.due && (c.excused || vouched && l.reported && l.sampled)
 		c.done = !c.awaited(l) && c.missing > forgetAfter
 	}
 	for i, s := range p.all {
 		c := p.checks[i]
-		if c != nil && !c.done {
-			c.series, l.restarted = s.Name, l.restarted && s.Own()
+		if c == nil || c.done {
+			continue
+		}
+		c.series, l.restarted = s.Name, l.restarted && s.Own()
+		if !c.standsStill(l, s) {
 			m.places.note(m.detector.Lines()[position], s, &c.told, vouched)
 			c.locate(l, s, m.placeFor(l, s, &c.told))
 			m.follow(window, l, c, s, news, faulty, vouched)

@@ -16,6 +16,7 @@
 // In every state, an alert that cannot be a repair is reported.
 // If the others see a line well without this collector, what it has learnt of that line becomes its own. But that does not
 // outweigh an anchor which holds wherever it is measured from, unless they have seen a repair, or most of its lines miss theirs too.
+// A line that is off has been seen well by nobody, and the samples of a line's time down bring no check nearer its end.
 //
 // A collector's place is how much further from its lines it is than their anchors say. It is known once most of its
 // other lines are well, and at least four. One line may be further still, by an allowance. A collector that has only
@@ -119,6 +120,7 @@ func (m *Memory) Move(index map[string]int, now time.Time) (kept []bool) {
 func (m *Memory) Rewind(window int64, now time.Time) {
 	for _, l := range m.lines {
 		l.since, l.askAt, l.answeredIn, l.passedIn = min(l.since, window), min(l.askAt, window), min(l.answeredIn, window-newFor), min(l.passedIn, window)
+		l.offIn = min(l.offIn, window)
 		for _, c := range l.checks {
 			c.warmIn = min(c.warmIn, window)
 		}
@@ -142,7 +144,7 @@ type News struct {
 	Fresh  bool
 }
 
-// Well reports whether a majority of a line's collectors have called it healthy, and it has no active fault.
+// Well reports whether a majority of a line's collectors have called it healthy or off, and it has no active fault.
 func (n *News) Well(line int) bool {
 	return n.Told && !n.Faulty.Has(uint32(line)) && !n.Blind.Has(uint32(line))
 }
