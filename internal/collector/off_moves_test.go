@@ -1,12 +1,14 @@
 package collector
 
 import (
+	"os"
 	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func endsOff(reports []wire.Report, position uint32) bool {
@@ -72,4 +74,42 @@ func TestALineThatHasLostItsSignalAlertsFromItsFirstPollsUnlessOthersHadItAsUnus
 			wantStory(t, b.feedLevels(20, c.up, c.cut), 3, `\?+`)
 		})
 	}
+}
+
+// All of this happens after the last save. L3 had hung up before it, and L4 hangs up, comes back and is cut with no cause.
+func TestACrashNeitherLosesACauseThatWasSentOnceNorRevivesOne(t *testing.T) {
+	t.Parallel()
+	data, left := disk(t.TempDir()), t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, string(data), assignment(0, names(0, 20)))
+		feed := func(windows int, causes map[string]float64, down ...string) []wire.Report {
+			return b.feedModel(windows, func(line string, _ int64) levels {
+				sent := levels{"link_up": pick(slices.Contains(down, line), 0.0, 1.0)}
+				if code, ended := causes[line]; ended {
+					sent["Acct-Terminate-Cause"] = code
+				}
+				return sent
+			})
+		}
+		feed(70, nil)
+		feed(1, map[string]float64{"L3": 1}, "L3")
+		saved := func() string { return string(must.Get(data.read(baselinesFile))) }
+		for before := saved(); saved() == before; {
+			feed(1, nil, "L3")
+		}
+		feed(1, map[string]float64{"L4": 1}, "L4")
+		feed(3, nil)
+		feed(1, map[string]float64{"L5": 1}, "L3", "L4", "L5")
+		feed(8, nil, "L3", "L4", "L5")
+		must.Do(os.CopyFS(left, os.DirFS(string(data))))
+		b.stop()
+
+		b = newBench(t, left, assignment(0, names(0, 20)))
+		reports := feed(10, nil, "L3", "L4", "L5")
+		wantStory(t, reports, 3, `\??A+`)
+		wantStory(t, reports, 4, `\??A+`)
+		if wantStory(t, reports, 5, `\?+`); !endsOff(reports, 5) {
+			t.Error("the line that hung up is not off")
+		}
+	})
 }

@@ -12,6 +12,7 @@ func TestAMinorityCannotMakeAFaultWaitForItsCause(t *testing.T) {
 		reason := wire.Reason{Metric: "probe_success", Expected: 1, Cause: cause}
 		return said(n, reason, reason, reason)
 	}
+	hungUp := wire.Reason{Metric: wire.SessionEnded, Cause: wire.PowerLost}
 	for name, c := range map[string]struct {
 		said [][][]wire.Reason
 		want wire.Cause
@@ -20,6 +21,8 @@ func TestAMinorityCannotMakeAFaultWaitForItsCause(t *testing.T) {
 		"the honest have no cause":        {[][][]wire.Reason{with(10, wire.CauseAwaited), with(11, "")}, ""},
 		"liars hurry a power cut's page":  {[][][]wire.Reason{with(10, wire.PowerLost), with(9, wire.CauseAwaited), with(2, wire.SignalLost)}, wire.CauseAwaited},
 		"a third have heard of its power": {[][][]wire.Reason{with(7, wire.PowerLost), said(14)}, wire.PowerLost},
+		"most have only heard a hang-up":  {[][][]wire.Reason{said(11, hungUp), with(10, wire.PowerLost)}, wire.HungUp},
+		"liars say so of a power cut":     {[][][]wire.Reason{said(10, hungUp), with(11, wire.PowerLost)}, wire.CauseAwaited},
 		"fewer have":                      {[][][]wire.Reason{with(6, wire.PowerLost), said(15)}, ""},
 	} {
 		answers := Answers{}

@@ -62,7 +62,7 @@ type downtime struct {
 type offDoubt uint8
 
 const (
-	noDoubt offDoubt = iota
+	_ offDoubt = iota // none
 	// onlyHungUp is off by its session's word alone. A modem that hears nothing hangs up too.
 	onlyHungUp
 	// mayBeOld may be off, or have a fault behind the cause of an earlier outage. It is blind.
@@ -131,6 +131,9 @@ func (o *downtime) beginOutage(s *lineSigns, now int64) {
 	from := o.UpAt
 	if s.linkWellAt != 0 { // Another link may have lingered since.
 		from = s.linkWellAt
+	}
+	if o.DeadAt != 0 && o.DeadAt > now-lingering { // So may this one, since its probes stopped.
+		from = min(from, o.DeadAt-1)
 	}
 	o.DownAt, o.From = now, min(max(from, o.BackAt), now-1)
 }
@@ -249,6 +252,11 @@ func (o *downtime) weighCode(s *lineSigns, now int64) {
 	if s.stated != wire.PowerLost {
 		s.stated = s.coded
 	}
+}
+
+// hasOutlived reports whether the line has been seen to come back since a failed sample. A crash can leave that as its series' last.
+func (o *downtime) hasOutlived(failedAt int64) bool {
+	return o != nil && o.calm() && failedAt < o.BackAt
 }
 
 // calm reports whether nothing can change for the line without a sample.

@@ -125,7 +125,7 @@ func (d *Detector) followLine(line int, events []event, end int64) {
 	o := p.of[line]
 	o.copyFrom(cmp.Or(was, &noDowntime))
 	o.resume(end-d.buffer.length, d.buffer.length)
-	witnesses := d.witnessesOf(line, o.At == 0, end)
+	witnesses := d.witnessesOf(line, o, end)
 	s := lineSigns{d: d, window: d.buffer.length}
 	for len(events) > 0 {
 		now, poll := events[0].at, 1
@@ -177,7 +177,7 @@ func witnessOf(witnesses []witness, series ref) *witness {
 }
 
 // witnessesOf returns a line's before a window with some end. They are valid until the next call.
-func (d *Detector) witnessesOf(line int, withPast bool, end int64) []witness {
+func (d *Detector) witnessesOf(line int, down *downtime, end int64) []witness {
 	witnesses := d.scratch.down.witnesses[:0]
 	for _, r := range d.index[line].refs {
 		m, o := d.bound(r)
@@ -186,7 +186,10 @@ func (d *Detector) witnessesOf(line int, withPast bool, end int64) []witness {
 		}
 		witnesses = append(witnesses, witness{m: m, series: r})
 		w := &witnesses[len(witnesses)-1]
-		w.read(withPast)
+		w.read(down.At == 0)
+		if w.dead && m.role != noRole && down.hasOutlived(w.at) {
+			w.value, w.dead, w.until = m.working(), false, min(w.until, down.At)
+		}
 		if w.at >= end { // It was saved by a clock that ran ahead.
 			w.at, w.wellAt, w.until = 0, 0, 0
 		}

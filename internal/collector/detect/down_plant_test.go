@@ -34,6 +34,7 @@ type plant struct {
 	changes   []detect.StateChange
 	records   [][]byte
 	restarted []int
+	crashed   []int // of those
 }
 
 // A trouble is a loss of power (p), a cut (c), or a fault upstream (x) that leaves the modem online.
@@ -127,6 +128,8 @@ func (p *plant) save() {
 func (p *plant) restart(window int) {
 	if p.random.IntN(2) == 0 {
 		p.save()
+	} else {
+		p.crashed = append(p.crashed, 10*window)
 	}
 	p.start()
 	p.d.Open(int64(plantStart/10+window), 0)

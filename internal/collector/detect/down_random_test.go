@@ -15,6 +15,9 @@ func (p *plant) allowed(end int) string {
 	poll := max(p.stateEvery, p.sessionEvery, 10)
 	// A cause may take a poll more than its state, and a session may outlast its modem.
 	found := t.from + 2*poll + p.timeout + 20
+	within := func(restarts []int, seconds int) bool {
+		return slices.ContainsFunc(restarts, func(at int) bool { return at < end && end <= at+seconds+10 })
+	}
 	over := t.until + bootTime + poll + 20
 	var marks string
 	switch {
@@ -35,8 +38,16 @@ func (p *plant) allowed(end int) string {
 	}
 	// A line is blind while a poll is overdue, which it is after a lost walk or a crash.
 	walkLost := p.lostWalks && end > t.from+400 && end <= t.from+410+2*p.stateEvery
-	if walkLost || slices.ContainsFunc(p.restarted, func(at int) bool { return at < end && end <= at+max(poll, p.lightEvery)+10 }) {
+	if walkLost || within(p.restarted, max(poll, p.lightEvery)) {
 		marks += "?"
+	}
+	// A crash also loses the polls that had begun to show a trouble. A collector then asks its cluster, which a detector alone cannot.
+	crashedIn := slices.DeleteFunc(slices.Clone(p.crashed), func(at int) bool { return at < t.from })
+	switch began := end <= t.from+300+2*poll && end <= t.until; {
+	case began && t.kind == 'p' && within(crashedIn, 2*poll):
+		marks += "w"
+	case began && t.kind != 'p' && within(crashedIn, poll):
+		marks += "."
 	}
 	return marks
 }

@@ -200,7 +200,7 @@ func (o *downtime) whilePolled(w *word, cause wire.Cause, m *metric, s *lineSign
 		return ""
 	case w.ChangedAt != 0:
 		return cause
-	case !o.polledAgain(w), linkUp && mayLinger:
+	case !o.polledAgain(w), linkUp && mayLinger, s.anyLink(func(link *witness) bool { return link.m.isOwnState(m) && s.awaits(link, o.DownAt) }):
 		return wire.CauseAwaited
 	case s.onlyProbesFail(), o.LivelyAfter > o.DownAt && !ownStateIsDown:
 		return ""

@@ -22,6 +22,9 @@ func (d *Detector) withoutUnread(b *batch, id MetricID, samples []sample) []samp
 			return false
 		}
 		s := m.series.read(int(one.slot), &d.scratch.series)
+		if down := d.downtimeOf(int(m.bindings[one.slot].Line)); down != nil && down.Holes.endAfter(s.Reader.LastTime) {
+			return false // Its first poll after a hole is passed over, which keeps its verdict.
+		}
 		since := at.timeOf(one)
 		if s.WellAt != 0 && noReading(s.Reader.LastValue) {
 			since = s.WellAt + int64(s.Reader.Interval)
@@ -45,7 +48,7 @@ func (d *Detector) linksUpAt(b *batch) []int64 {
 			switch {
 			case m.failure(value) == 0 && upAt[o.Line] >= 0:
 				upAt[o.Line] = max(upAt[o.Line], polled)
-			case m.failure(value) > 0 && !(o.sibling && m.series.read(slot, &d.scratch.series).Reach == unreached):
+			case m.failure(value) > 0 && (!o.sibling || m.series.read(slot, &d.scratch.series).Reach != unreached):
 				upAt[o.Line] = -1
 			}
 		}

@@ -23,6 +23,11 @@ func (v *verdicts) addPassed(id ref, m *metric, s *series) (given bool) {
 	return false
 }
 
+// lastFailedInHole reports whether a link or a probe still stands on such a sample at the end of a window.
+func (s *series) lastFailedInHole(m *metric, end int64) bool {
+	return s.Passed && m.role != noRole && end <= s.Until && m.showsDown(s.PassedValue)
+}
+
 // Cause returns why a line was down in the last window, if its equipment has said so or is about to.
 // A line that has lost its power is off, and its p-value is NaN.
 func (d *Detector) Cause(line int) wire.Cause {

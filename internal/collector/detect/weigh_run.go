@@ -20,7 +20,7 @@ func (r *seriesRun) try(samples []sample) {
 	if down != nil {
 		r.holes = down.Holes
 	}
-	if row := &t.rows[slot]; row.dozing && !(polled && r.holes.endAfter(t.dozes[slot].lastTime)) {
+	if row := &t.rows[slot]; row.dozing && (!polled || !r.holes.endAfter(t.dozes[slot].lastTime)) {
 		z := t.dozes[slot]
 		s := z.standIn(&row.glance, buffers)
 		if polled {
@@ -66,11 +66,14 @@ func (r *seriesRun) try(samples []sample) {
 
 // count adds the series in hand to its line's verdict.
 func (r *seriesRun) count(s *series) {
-	end := r.at.start + r.at.length
+	end, line := r.at.start+r.at.length, r.m.bindings[r.at.slot].Line
 	switch {
 	case !r.told:
 	case r.holes.excuse(r.m, s, end):
-		r.d.forecast.wake(r.m.bindings[r.at.slot].Line) // The excuse runs out with no sample.
+		r.d.forecast.wake(line) // The excuse runs out with no sample.
+	case s.lastFailedInHole(r.m, end) && r.d.forecast.downtimes.get(int(line)).hasOutlived(s.Reader.LastTime):
+		r.d.forecast.wake(line)
+		r.d.forecast.lines[line].object(tooEarly, ref{int32(r.id), r.at.slot})
 	default:
 		r.d.forecast.add(ref{int32(r.id), r.at.slot}, r.m, s, end)
 	}
