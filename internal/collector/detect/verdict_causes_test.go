@@ -349,7 +349,7 @@ func TestAnAlertForACutEndsWithItsStateThoughItsLightIsPolledLater(t *testing.T)
 	t.Parallel()
 	light := polledAs(slowLight.metric, 30, "uc", -2000, math.MaxInt32)
 	for name, pollers := range map[string][]causePoller{"with a cause": {light, huaweiUp, huaweiWhy}, "without": {light, huaweiUp}} {
-		if got := tellCauses("uccccccccccuuuuuuuuuu", pollers...); !regexp.MustCompile(`^\.{9}[wSA]{60}\.+$`).MatchString(got) {
+		if got := tellCauses("ucccccccccccccccuuuuuuuuuu", pollers...); !regexp.MustCompile(`^\.{9}[wSA]{90}\.+$`).MatchString(got) {
 			t.Errorf("%s: %s", name, got)
 		}
 	}
