@@ -151,6 +151,7 @@ func (s *series) pass(m *metric, samples []sample, at *moment, buffers *scratch)
 	if r.LastTime >= at.start+at.length { // The baseline was saved by a clock that ran ahead.
 		r.LastTime = 0
 	}
+	s.tracePassed(samples, at, buffers)
 	working, first := r.LastValue, r.LastTime == 0
 	s.noteTiming(m, samples, at)
 	if pace := at.paceOf(m, last); pace.Every > 0 {
@@ -217,4 +218,44 @@ func (h holes) excuse(m *metric, s *series, end int64) bool {
 		due := one.Until != stillOpen && float32(end-one.Until) > 1.5*s.Reader.Interval
 		return one.applies(m) && s.Until >= one.From && !due
 	})
+}
+
+// acceptDowntime is for a line that is accepted as it was at some time. If its links were down, so are its levels from now on,
+// though they were never tested so. They would otherwise alert as soon as the links no longer do.
+func (d *Detector) acceptDowntime(line int, given int64) {
+	o := d.downtimeOf(line)
+	if o == nil {
+		return
+	}
+	o.Founded = false
+	if !o.Holes.open(unlinked) || o.Holes[len(o.Holes)-1].From > given {
+		return
+	}
+	for m, s := range d.seriesOf(line) {
+		if m.isLevel() && s.Passed {
+			s.forgetBaseline()
+			s.Reader.LastValue, s.Passed, s.PassedValue = s.PassedValue, false, 0
+		}
+	}
+	o.Holes = o.Holes[:len(o.Holes)-1]
+}
+
+// tracePassed keeps a line's graph true of its time down.
+func (s *series) tracePassed(samples []sample, at *moment, buffers *scratch) {
+	r, values := &s.Reader, buffers.values[:0]
+	before, total := r.LastTime, r.LastValue
+	if s.Passed {
+		total = s.PassedValue
+	}
+	for _, one := range samples {
+		switch now := at.timeOf(one); {
+		case !r.Counter:
+			values = append(values, one.value)
+		case before != 0 && now > before && one.value >= total:
+			values = append(values, (one.value-total)*1e9/float64(now-before))
+		}
+		before, total = at.timeOf(one), one.value
+	}
+	buffers.values = values
+	s.trace.add(values, r.Counter)
 }

@@ -85,6 +85,9 @@ func (d *Detector) takeCause(line int, st *Stream, one stream.Sample, s Sample) 
 	if result != Taken && result != Delayed {
 		d.hearBetweenWindows(st.ref, one)
 	}
+	if result == Late { // It has counted, and must leave no mark.
+		result = Delayed
+	}
 	if d.watchStates != nil {
 		d.watchStates(&StateChange{d.lines[line], st.Metric, st.OfLabels, st.Labels, st.Targeted, m.revised, one})
 	}

@@ -15,6 +15,8 @@ const (
 	// A cause is polled once it has come pollsSeen times while its line stayed up, each within slowestCause of the last.
 	pollsSeen    = 3
 	slowestCause = int64(20 * time.Minute)
+	// A session's record that comes again within resentWithin is no poll: its server was slow to answer.
+	resentWithin = int64(9 * time.Second)
 	// longestSaid is how long a cause holds that was sent only once.
 	longestSaid = int64(24 * time.Hour)
 )
@@ -70,6 +72,7 @@ func (o *downtime) hear(m *metric, selector string, at int64, code float64, down
 	switch {
 	case down:
 		w.Heard = min(w.Heard+1, pollsSeen)
+	case len(m.config.Causes.Hangup) > 0 && gap < resentWithin:
 	case unbroken || w.Polls == 0:
 		w.Polls = min(w.Polls+1, pollsSeen)
 	}
@@ -79,7 +82,9 @@ func (o *downtime) hear(m *metric, selector string, at int64, code float64, down
 // forgetChanges is for a line that is up. A change that it has outlived is of an outage that is over.
 func (o *downtime) forgetChanges(window int64) {
 	for i := range o.Words {
-		if w := &o.Words[i]; o.UpAt > w.ChangedAt+window {
+		w := &o.Words[i]
+		w.Heard = 0
+		if o.UpAt > w.ChangedAt+window {
 			w.ChangedAt = 0
 		}
 	}
