@@ -1,29 +1,52 @@
 package incident
 
 import (
-	"maps"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
-// alertLabels returns those of the rules' AlertLabels that some lines of an incident all have alike, or that it pages for.
-func (t *Tracker) alertLabels(c *tracked, cohorts []Cohort) map[string]string {
+// alertLabels returns those of the rules' AlertLabels that all of an incident's lines have alike, or that it pages for.
+// A storm changes in every window, so a label that it has already is checked only on a sample and on the lines that have
+// joined, unless a page is about to carry it.
+func (t *Tracker) alertLabels(c *tracked, cohorts []Cohort, joined lineset.Set) (found map[string]string) {
 	if len(t.policy.AlertLabels) == 0 {
 		return nil
 	}
-	found, lines := map[string]string{}, LinesOf(cohorts)
+	lines := LinesOf(cohorts)
+	sample := lines
 	if lines.Len() > labelSample {
-		lines = sampleOf(lines, labelSample)
+		sample = sampleOf(lines, labelSample)
 	}
 	for _, name := range t.policy.AlertLabels {
-		value := t.labels.Label(lines.First(), name)
-		if len(lines.Where(func(line uint32) bool { return t.labels.Label(line, name) != value })) == 0 {
-			found[name] = value
-		} else if paged := c.pagedLabel(); paged.Name == name {
-			found[name] = paged.Value
+		value, unchecked := t.labels.Label(lines.First(), name), lines
+		if c.Labels[name] == value && c.Paged != t.window && c.Struck != t.window {
+			unchecked = joined
 		}
-	}
-	maps.DeleteFunc(found, func(_, value string) bool { return value == "" })
-	if len(found) == 0 {
-		return nil
+		if !t.allHave(sample, name, value) || !t.allHave(unchecked, name, value) {
+			value = ""
+			if paged := c.pagedLabel(); paged.Name == name {
+				value = paged.Value
+			}
+		}
+		if value == "" {
+			continue
+		}
+		if found == nil {
+			found = map[string]string{}
+		}
+		found[name] = value
 	}
 	return found
+}
+
+func (t *Tracker) allHave(lines lineset.Set, name, value string) bool {
+	if value == "" {
+		return false
+	}
+	labels := t.labels.Scanning()
+	for line := range lines.All() {
+		if labels.Label(line, name) != value {
+			return false
+		}
+	}
+	return true
 }

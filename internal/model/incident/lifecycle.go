@@ -138,7 +138,7 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 		}
 	}
 	if c.Lines > 0 {
-		c.Labels = t.alertLabels(c, c.cohorts)
+		c.Labels = t.alertLabels(c, c.cohorts, gained)
 	}
 	change.Incident, change.Events, change.Unseen = c.Incident, c.events, t.unseenLimit(c)
 	change.Reason = c.reason

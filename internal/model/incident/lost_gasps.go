@@ -59,7 +59,7 @@ func (t *Tracker) ages(lines lineset.Set) func(line uint32) int {
 // foundAfterwards returns the lines whose late alerts have lately paged, since no power cut explained those.
 func (t *Tracker) foundAfterwards() (lines lineset.Set) {
 	for _, c := range t.cases {
-		if c.Past && c.Severity == Critical && t.window-c.Paged < young {
+		if c.Past && c.pagedForPlace() && t.window-c.Paged < young {
 			lines = lines.Union(c.ever)
 		}
 	}

@@ -64,15 +64,9 @@ func (t *Tracker) withWarned(lines, faults lineset.Set, silences []Silence) line
 // severityOwed returns what some past faults would have raised at their time, or "" for nothing. It leaves out
 // the lines that were silenced then, and those that have had a ticket or a page since.
 func (t *Tracker) severityOwed(lines lineset.Set, silences []Silence) Severity {
-	unpaged, unticketed := lines, lines
+	unpaged, unticketed := t.unpagedSince(lines), lines
 	for _, c := range t.cases {
-		if c.muted.By != 0 {
-			continue
-		}
-		if c.Paged >= t.source {
-			unpaged = unpaged.Without(c.ever)
-		}
-		if c.Kind == Fault && c.Since >= t.source {
+		if c.muted.By == 0 && c.Kind == Fault && c.Since >= t.source {
 			unticketed = unticketed.Without(c.ever)
 		}
 	}
@@ -89,14 +83,24 @@ func (t *Tracker) severityOwed(lines lineset.Set, silences []Silence) Severity {
 	return ""
 }
 
+// unpagedSince returns those of some lines that have been in no page since the alerts being placed.
+func (t *Tracker) unpagedSince(lines lineset.Set) lineset.Set {
+	for _, c := range t.cases {
+		if c.muted.By == 0 && c.Paged >= t.source {
+			lines = lines.Without(c.ever)
+		}
+	}
+	return lines
+}
+
 // record adds some faults to an incident that is Past. A backlog comes in many pieces
-// and in any order, so all that comes without a long pause is one incident.
-func (t *Tracker) record(lines lineset.Set, silences []Silence) []Change {
+// and in any order, so all that comes without a long pause is one incident. pagedFor is empty unless they meet a rule.
+func (t *Tracker) record(lines lineset.Set, owed Severity, pagedFor string) []Change {
 	if len(lines) == 0 {
 		return nil
 	}
-	owed, end := t.severityOwed(lines, silences), t.schedule.End(t.source).UTC()
-	c := t.pastIncident(lines, owed != "")
+	end := t.schedule.End(t.source).UTC()
+	c := t.pastIncident(lines, owed != "", pagedFor)
 	joined := lines.Without(c.ever)
 	if owed == "" && len(joined) == 0 && !end.After(c.Ended) && !end.Before(c.Opened) {
 		return nil
@@ -115,28 +119,30 @@ func (t *Tracker) record(lines lineset.Set, silences []Silence) []Change {
 	}
 	c.Origin, c.Peak, c.Height, c.Updated = c.Scope, c.ever.Len(), c.ever.Len(), t.now
 	c.Size, c.Worst = t.topology.size(c.site), t.topology.worst(c.site, c.ever)
-	c.Labels = t.alertLabels(c, []Cohort{{Lines: c.ever}})
 	if owed == Critical {
 		if c.Severity != Critical && !c.isNew {
 			c.Escalated, change.Events = t.now, []EventType{EventEscalated}
 		}
 		c.Severity, c.Paged, c.Since, change.Unseen = Critical, t.window, t.window, t.policy.PageLines
 	}
+	c.Labels = t.alertLabels(c, []Cohort{{Lines: c.ever}}, joined)
 	change.Incident, c.pending = c.Incident, pending{}
 	return []Change{change}
 }
 
 // pastIncident finds or opens the one for some lines. News needs one that is live, and not muted.
-func (t *Tracker) pastIncident(lines lineset.Set, news bool) *tracked {
+func (t *Tracker) pastIncident(lines lineset.Set, news bool, pagedFor string) *tracked {
 	for _, c := range slices.Backward(t.cases) {
 		heard := c.State.Live() && (!news || c.muted.By == 0)
-		if c.Past && (heard || !news && t.now.Sub(c.Updated) < young*t.schedule.Window) {
+		if c.Past && c.PagedFor == pagedFor && (heard || !news && t.now.Sub(c.Updated) < young*t.schedule.Window) {
 			return c
 		}
 	}
 	c := t.open(Fault, t.topology.scope(site{tierLine, lines.First()}, lines.First()))
 	c.Past, c.State, c.Ended, c.Sample = true, Recovering, c.Opened, t.sample(lines)
-	if c.note(EventOpened); !news {
+	c.Ruled, c.PagedFor = pagedFor != "", pagedFor
+	c.note(EventOpened)
+	if !news {
 		c.State, c.Closed, c.Since = Resolved, t.now, 0 // It has had no ticket.
 		c.note(EventResolved)
 	}

@@ -56,7 +56,7 @@ func (t *Tracker) withoutOff(lines lineset.Set) (faults, offLater lineset.Set) {
 // Too few for a page are not worth the questions.
 func (t *Tracker) withFaultsBeforeOff(faults, offLater lineset.Set, silences []Silence) lineset.Set {
 	lines := t.withoutPastPowerCuts(t.unrecorded(offLater), silences)
-	if len(lines) > 0 && t.severityOwed(lines, silences) == Critical {
+	if t.owesPage(lines, silences) {
 		return faults.Union(lines)
 	}
 	return faults
@@ -70,7 +70,7 @@ func (t *Tracker) wasCut(port site) bool {
 
 // withoutPastPowerCuts leaves out of some past faults those that a power cut explains, if they would page.
 func (t *Tracker) withoutPastPowerCuts(lines lineset.Set, silences []Silence) lineset.Set {
-	pages := func() bool { return len(lines) > 0 && t.severityOwed(lines, silences) == Critical }
+	pages := func() bool { return t.owesPage(lines, silences) }
 	if t.askWereOff == nil || !pages() {
 		return lines
 	}

@@ -92,7 +92,8 @@ func (t *Tracker) pausedRemnants(paused func(lineset.Set) lineset.Set) map[*trac
 		if !isRemnant || len(blind) >= inAll/each || c.count(t.history.dark) == 0 {
 			continue
 		}
-		if justRepaired := c.ever.CountIn(alerted) >= 2*c.Lines; justRepaired {
+		left := c.count(alerted)
+		if justRepaired := c.ever.CountIn(alerted)-left >= max(1, left); justRepaired {
 			blind[c] = LinesOf(c.cohorts).In(t.history.dark)
 			asked = asked.Union(sampleOf(blind[c], each))
 		}

@@ -2,12 +2,14 @@ package incident_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -171,5 +173,53 @@ func TestAPageThatIsFoundAfterwardsHasThePolicysLabels(t *testing.T) {
 	s.commit(s.tracker.Late(began, true, s.clearAlerts(span(0, port))))
 	if found := s.saved[1]; !found.Past || found.Labels["team"] != "north" {
 		t.Errorf("%+v", found.Incident)
+	}
+}
+
+func TestAFaultThatIsFoundAfterwardsPagesByARuleUnlessItsLineWasOff(t *testing.T) {
+	for _, off := range [][]uint32{nil, {5}} {
+		s := withHospitals(t, byHospital, 5)
+		began := s.window + 1
+		s.offFrom(began, off)
+		s.play(40, seen{deferred: true})
+		s.play(1, seen{})
+		for after := range int64(5) {
+			s.commit(s.tracker.Late(began+after, true, s.clearAlerts([]uint32{5, node})))
+		}
+		if len(off) > 0 {
+			s.expectPages(0)
+			continue
+		}
+		s.expectPages(1, "line line-5 0 tier=hospital")
+		if len(s.saved) != 3 || !slices.Equal(s.saved[2].Ever, []uint32{node}) {
+			t.Errorf("the incidents are %q", s.titles())
+		}
+	}
+}
+
+func TestALargeIncidentGetsNoLabelThatOneOfItsLinesLacks(t *testing.T) {
+	random := rand.New(rand.NewPCG(18, 1))
+	for range 10 {
+		s, odd := newScene(t, 10*node), uint32(2*node+random.IntN(node))
+		s.label("alert_labels: [tier]", map[string][]uint32{"tier=home": lineset.Without(span(0, 3*node), []uint32{odd})})
+		s.play(1, seen{clear: span(0, 2*node-1)})
+		before := s.holder(0).Labels["tier"]
+		s.play(1, seen{clear: span(0, 3*node)})
+		if after := s.holder(0).Labels["tier"]; before != "home" || after != "" {
+			t.Errorf("the label is %q, and with line %d %q", before, odd, after)
+		}
+	}
+}
+
+func TestAShareGoesByTheLabelsAsTheyAreNow(t *testing.T) {
+	const policy = "page: [{by: splitter, share: 75%}]"
+	for _, sizes := range [][2]int{{4, 200}, {200, 4}} {
+		s := newScene(t, 10*node)
+		s.label(policy, map[string][]uint32{"splitter=S": span(0, sizes[0])})
+		s.play(2, seen{clear: span(0, 1)})
+		s.label(policy, map[string][]uint32{"splitter=S": span(0, sizes[1])})
+		if s.play(1, seen{clear: span(0, 3)}); s.pages() != 4/sizes[1] {
+			t.Errorf("%d pages for 3 lines of %d", s.pages(), sizes[1])
+		}
 	}
 }

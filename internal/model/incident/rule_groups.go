@@ -153,34 +153,9 @@ func (t *Tracker) meeting(rule PageRule, groups []*ruledGroup) []*ruledGroup {
 	if rule.Share == 0 {
 		return groups
 	}
-	t.findMembers(groups)
+	t.members.find(groups, t.labels, t.topology.Len(), t.window)
 	return slices.DeleteFunc(groups, func(g *ruledGroup) bool {
-		live := t.members[g.label].CountIn(func(at int) uint64 { return t.active.Word(at) &^ t.history.off.now(at) })
+		live := t.members.lines[g.label].CountIn(func(at int) uint64 { return t.active.Word(at) &^ t.history.off.now(at) })
 		return float64(g.lines+g.others) < rule.Share*float64(live)-1e-9
 	})
-}
-
-// findMembers looks up all the lines that have some groups' labels. That reads the whole inventory, so the answers stand for young windows.
-func (t *Tracker) findMembers(groups []*ruledGroup) {
-	if t.members == nil || t.window-t.membersSince >= young {
-		t.members, t.membersSince = map[facts.Label]lineset.Set{}, t.window
-	}
-	wanted := map[string]*lineset.Set{}
-	for _, g := range groups {
-		if _, known := t.members[g.label]; !known {
-			wanted[g.label.Value] = new(lineset.Set)
-		}
-	}
-	if len(wanted) == 0 {
-		return
-	}
-	name, labels := groups[0].label.Name, t.labels.Scanning()
-	for line := range uint32(t.topology.Len()) {
-		if lines := wanted[labels.Label(line, name)]; lines != nil {
-			lines.Push(line)
-		}
-	}
-	for value, lines := range wanted {
-		t.members[facts.Label{Name: name, Value: value}] = *lines
-	}
 }

@@ -232,3 +232,17 @@ func TestARepairThatWasMissedStillMakesTheNextCutAnotherOutage(t *testing.T) {
 		}
 	}
 }
+
+// After an evacuation, lines that are dim stay blind until they have been calm for a while.
+func TestLinesThatWereBlindUntilTheirRepairGetNoTicketsOfTheirOwn(t *testing.T) {
+	s, cut, dim := newScene(t, 10*node), span(0, 8), span(8, 8)
+	s.play(10, seen{clear: span(0, 16)})
+	s.play(40, seen{clear: cut, blind: dim})
+	for range 20 {
+		w := s.record(seen{blind: dim})
+		w.Mending = func(lines lineset.Set) lineset.Set { return lines }
+		s.step(w)
+	}
+	s.play(30, seen{})
+	s.expect("fault resolved critical port region-0/node-0/port-0 0")
+}

@@ -30,6 +30,8 @@ type Window struct {
 	Warming func(lineset.Set) lineset.Set
 	// Paused, if set, returns those of a few blind lines that work, but have failed too often to pass yet.
 	Paused func(lineset.Set) lineset.Set
+	// Mending, if set, returns those and the ones that only have yet to be calm for long enough, as after an evacuation.
+	Mending func(lineset.Set) lineset.Set
 	// Repaired, if set, reports whether most of a place's collectors have lately vouched for its repair. It must not wait for them.
 	Repaired func(Repair) bool
 	// Faulty, if set, reports whether a line's fault is still active. One at a shared address ends without a verdict.
@@ -42,6 +44,13 @@ type Window struct {
 	WereOff AskWereOff
 	// AroundOutage, if set, visits the windows of a short outage that ended with one, and HindsightMargin on each side.
 	AroundOutage func(last int64, visit func(Hindsight))
+}
+
+func (w Window) mending() func(lineset.Set) lineset.Set {
+	if w.Mending == nil {
+		return w.Paused
+	}
+	return w.Mending
 }
 
 // Missed reports whether a window says only that the cluster was out. Its faults come later, as late alerts.
@@ -98,9 +107,7 @@ type Tracker struct {
 	unexplained lineset.Set
 	// unlikeLostGasps are lines that wait for a power cut, though their ports show none.
 	unlikeLostGasps lineset.Set
-	// See rule_groups.go.
-	members      map[facts.Label]lineset.Set
-	membersSince int64
+	members         labelMembers
 
 	// See past_power.go. pastCuts has a window in which each of some ports was found to have had no power.
 	askWereOff AskWereOff
@@ -156,7 +163,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 		t.measureLone(w.Warming)
 		t.resumePaused()
 		t.notePauses(w.Paused)
-		t.handOverRemnants(w.Paused)
+		t.handOverRemnants(w.mending())
 		t.place(Blind)
 		t.placeSlow()
 		t.noteStrays()
