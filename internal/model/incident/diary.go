@@ -14,7 +14,7 @@ const (
 	_              Topic = iota // 0.5.0 noted here which lines were down at night
 	topicStrays                 // by young windows (strays.go)
 	topicRepeats                // the same
-	topicOnsets                 // by windows: the lines that went down, and have no incident (held.go)
+	topicOnsets                 // by windows: the lines that went down, and stayed so with no incident (spells.go)
 	topicHeld                   // the same for those whose tickets were first held
 	topicUnexcused              // the same for the blind lines that a power cut ceased to excuse (power.go)
 	topicGasped                 // by the onsets of power cuts: their lines that have been off

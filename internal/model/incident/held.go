@@ -1,7 +1,6 @@
 package incident
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -27,25 +26,21 @@ func (t *Tracker) followOnsets() {
 	briefs := slices.DeleteFunc(slices.Clone(t.muting.briefs), func(s Silence) bool { return t.now.Sub(s.End()) > t.youngFor(s) })
 	t.holds = holds{}
 	if t.policy.TicketAfter == 0 && len(briefs) == 0 && len(t.heldBack.cohorts) == 0 {
-		t.onsets, t.heldBack = spells{topic: topicOnsets}, spells{topic: topicHeld}
+		t.onsets, t.heldBack = spells{}, spells{}
 		return
 	}
 	h, ids := &t.history, t.topology.Len()
 	lasts := func(at int) uint64 { return t.free(at) &^ h.calm(at) }
-	anew := t.downAnew(briefs).Bitmap()
+	afterOff := lineset.Select(ids, h.downAfterOff)
+	anew := t.downAnew(afterOff, briefs).Bitmap()
 	t.onsets.keep(func(at int) uint64 { return lasts(at) &^ anew.Word(at) }, ids)
 	t.heldBack.keep(func(at int) uint64 { return lasts(at) &^ h.off.now(at) }, ids)
 	longest := t.policy.TicketAfter
 	for _, s := range briefs {
 		longest = max(longest, s.UpTo)
 	}
-	var byAge [Memory + 1]lineset.Set
-	for line := range lineset.Select(ids, func(at int) uint64 { return t.troubled(at) &^ t.onsets.lines.Word(at) }).All() {
-		byAge[h.sinceOnset(line)].Push(line)
-	}
-	for age, lines := range byAge {
-		t.onsets.begin(Cohort{t.window - int64(age) + 1, lines}, &t.diary, t.windowsToKeep(longest))
-	}
+	t.beginOnsets(lineset.Select(ids, func(at int) uint64 { return t.troubled(at) &^ t.onsets.lines.Word(at) }))
+	t.noteOnsets(afterOff, t.windowsToKeep(longest))
 	t.spared, t.uncovered, t.unticketed = lineset.NewBitmap(ids), lineset.NewBitmap(ids), lineset.NewBitmap(ids)
 	for _, c := range t.onsets.cohorts {
 		t.hold(c, briefs)
@@ -63,9 +58,10 @@ func (t *Tracker) troubled(at int) uint64 {
 	return t.free(at) & (t.history.alerted(at) | t.history.blind.word(at, 0))
 }
 
-// downAnew returns the lines that fail as their power returns. That is another trouble, unless the work that took their power still covers them.
-func (t *Tracker) downAnew(briefs []Silence) (lines lineset.Set) {
-	for _, p := range t.onsets.date(part{nil, Cohort{t.window, lineset.Select(t.topology.Len(), t.history.downAfterOff)}}) {
+// downAnew takes the lines that fail as their power returns. It returns those for which that is another trouble:
+// the work that took their power does not cover them.
+func (t *Tracker) downAnew(afterOff lineset.Set, briefs []Silence) (lines lineset.Set) {
+	for _, p := range t.onsets.date(part{nil, Cohort{t.window, afterOff}}) {
 		covers := t.coversOf(p.Onset, briefs)
 		lines = lines.Union(p.Lines.Without(t.heldBy(slices.Concat(covers.forLong, covers.briefly), p.Lines)))
 	}
@@ -79,18 +75,6 @@ func (h *history) downAfterOff(at int) uint64 {
 	}
 	wasDown := h.alerts.word(at, 1) | h.blind.word(at, 1)&^h.off.word(at, 1)
 	return h.down(at) &^ wasDown & h.off.between(at, 1, recent+1)
-}
-
-// sinceOnset returns how many windows have come since a line last went down, with that one, up to Memory.
-// One that is off has been down since it first alerted or was blind, since its equipment may say why a poll later.
-func (h *history) sinceOnset(line uint32) int {
-	off := h.off.past(line)
-	if off&1 != 0 {
-		off = 0
-	}
-	down := uint32(h.alerts.past(line) | h.blind.past(line)&^off)
-	well := bits.TrailingZeros32(down)
-	return min(Memory, well+bits.TrailingZeros32(^(down>>well)))
 }
 
 // unspareCutPorts lets a page that has just been sent take the spared lines of the ports that it has cut.
@@ -198,7 +182,9 @@ func (s side) withoutHeld(parts []part) (due []part) {
 		}
 		held := p.Lines.In(func(at int) uint64 { return s.unticketed.Word(at) &^ s.history.alerts.fitful(at) })
 		held = held.Without(held.Where(s.pagesAlone))
-		s.heldBack.begin(Cohort{s.window, held.In(func(at int) uint64 { return ^s.heldBack.lines.Word(at) })}, &s.diary, s.windowsToKeep(s.policy.TicketAfter))
+		first := held.In(func(at int) uint64 { return ^s.heldBack.lines.Word(at) })
+		s.heldBack.begin(Cohort{s.window, first})
+		s.diary.note(entry{topicHeld, s.window}, s.windowsToKeep(s.policy.TicketAfter), first)
 		due = append(due, s.heldBack.date(p.with(p.Lines.Without(held)))...)
 	}
 	return due

@@ -211,3 +211,30 @@ func TestANewLeaderHoldsAndPagesAsTheLastWouldHave(t *testing.T) {
 		}
 	}
 }
+
+// A power cut has 100,000 lines, a tenth of which have lost their gasps. Beside it, 80 lines fail in each window, and as many come back.
+func BenchmarkAWindowWithAPowerCutAndAPolicy(b *testing.B) {
+	for name, policy := range map[string]string{"none": "", "held tickets": "ticket_after: 8h"} {
+		b.Run(name, func(b *testing.B) {
+			s, cut := newScene(b, 2_000_000), powerCut(span(0, 100_000), 1)
+			s.tracker.SetRules(must.Get(incident.ParseRules([]byte(policy))))
+			strays := rand.New(rand.NewPCG(1, 1)).Perm(1_900_000)
+			next := func() incident.Window {
+				w := seen{off: cut.off, clear: slices.Clone(cut.clear)}
+				for n := range 4000 {
+					w.clear = append(w.clear, uint32(100_000+strays[(80*int(s.window)+n)%len(strays)]))
+				}
+				return s.record(w)
+			}
+			for range 3 * incident.Memory {
+				s.step(next())
+			}
+			for b.Loop() {
+				b.StopTimer()
+				w := next()
+				b.StartTimer()
+				must.Get(s.tracker.Step(w, s.epoch))
+			}
+		})
+	}
+}

@@ -2,15 +2,15 @@ package incident
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
 // spells has the window since which each of some lines has been in one state. That can be far longer than Memory,
-// so each beginning goes into the diary, where a new leader finds it. Only those lines cost memory.
+// so the diary has their beginnings for a new leader.
 type spells struct {
-	topic   Topic
 	cohorts []Cohort       // oldest first
 	lines   lineset.Bitmap // those of the cohorts
 }
@@ -25,8 +25,8 @@ func (s *spells) keep(mask lineset.Mask, ids int) {
 	s.cohorts = slices.DeleteFunc(s.cohorts, func(c Cohort) bool { return len(c.Lines) == 0 })
 }
 
-// begin starts the spells of some lines that have none. The diary keeps them for so many windows.
-func (s *spells) begin(c Cohort, d *diary, windows int64) {
+// begin starts the spells of some lines that have none.
+func (s *spells) begin(c Cohort) {
 	if len(c.Lines) == 0 {
 		return
 	}
@@ -36,7 +36,6 @@ func (s *spells) begin(c Cohort, d *diary, windows int64) {
 	}
 	s.cohorts[at].Lines = s.cohorts[at].Lines.Union(c.Lines)
 	s.lines.Include(c.Lines)
-	d.note(entry{s.topic, c.Onset}, windows, c.Lines)
 }
 
 // through returns the lines whose spells began in a window or before it.
@@ -57,29 +56,73 @@ func (s *spells) date(p part) (parts []part) {
 	return slices.DeleteFunc(append(parts, p.with(p.Lines.Without(known))), part.empty)
 }
 
+// lastingSpell is after how many windows a line's onset goes into the diary. Until then the recent windows show it,
+// and most spells are over far sooner.
+const lastingSpell = Memory - recent
+
+// noteOnsets writes down the onsets that the recent windows will soon not show, and those of some lines that they do not show now.
+func (t *Tracker) noteOnsets(hidden lineset.Set, keep int64) {
+	lasting := t.window - lastingSpell + 1
+	for _, c := range t.onsets.cohorts {
+		// A line that has just left an incident may have been down for all of Memory.
+		if fresh := c.Onset > min(t.onsetsNoted, t.window-Memory); fresh && c.Onset <= lasting {
+			t.diary.note(entry{topicOnsets, c.Onset}, keep, c.Lines)
+		}
+	}
+	t.onsetsNoted = lasting
+	for _, p := range t.onsets.date(part{nil, Cohort{t.window, hidden.In(t.onsets.lines.Word)}}) {
+		t.diary.note(entry{topicOnsets, p.Onset}, keep, p.Lines)
+	}
+}
+
+// beginOnsets starts the spells of some lines, as the recent windows show them.
+func (t *Tracker) beginOnsets(lines lineset.Set) {
+	var byAge [Memory + 1]lineset.Set
+	for line := range lines.All() {
+		byAge[t.history.sinceOnset(line)].Push(line)
+	}
+	for age, lines := range byAge {
+		t.onsets.begin(Cohort{t.window - int64(age) + 1, lines})
+	}
+}
+
+// sinceOnset returns how many windows have come since a line went down, with that one, up to Memory. A pause of under
+// recent windows is no repair. One that is off has been down since it first alerted, as its equipment may say why a poll later.
+func (h *history) sinceOnset(line uint32) (windows int) {
+	down, off := h.alerts.past(line)|h.blind.past(line), h.off.past(line)
+	if after := bits.TrailingZeros32(uint32(off)); (down &^ off).last(after) != 0 { // It has failed since it was off.
+		down = down.last(after)
+	}
+	for age := 0; age < Memory && (windows == 0 || age-windows < recent); age++ {
+		if down>>age&1 != 0 {
+			windows = age + 1
+		}
+	}
+	return max(1, windows)
+}
+
 // recallSpells takes up the spells that the last leader followed. The diary does not say when one ended, so the recent windows must.
 func (t *Tracker) recallSpells() {
 	h, ids := &t.history, 64*len(t.held)
-	troubled := lineset.Select(ids, t.troubled)
-	cohorts := t.diary.latest(topicOnsets, troubled)
-	for n, c := range cohorts {
-		if c.Onset <= t.window-Memory {
-			cohorts[n].Lines = c.Lines.In(h.neverCalm)
-		}
+	unwell := lineset.Select(ids, func(at int) uint64 { return t.free(at) & (h.alerted(at) | h.blind.any(at, recent)) })
+	t.onsets.cohorts = t.diary.latest(topicOnsets, unwell)
+	for n, c := range t.onsets.cohorts {
+		t.onsets.cohorts[n].Lines = c.Lines.In(h.neverCalm(int(min(Memory, t.window-c.Onset+1))))
 	}
-	if t.diary.has(topicOnsets) { // What it lacks began before all that it has.
-		lasting := troubled.In(h.neverCalm).Without(LinesOf(cohorts))
-		cohorts = slices.Insert(cohorts, 0, Cohort{0, lasting})
-	}
-	t.onsets.cohorts = cohorts
 	t.onsets.keep(all, ids)
+	unknown := unwell.In(func(at int) uint64 { return ^t.onsets.lines.Word(at) })
+	if t.diary.has(topicOnsets) { // A lasting spell that it lacks began before all that it has.
+		forgotten := unknown.Where(func(line uint32) bool { return h.sinceOnset(line) > lastingSpell })
+		t.onsets.begin(Cohort{0, forgotten})
+		unknown = unknown.Without(forgotten)
+	}
+	t.beginOnsets(unknown)
 
 	// A ticket that was held before its line last went down was for another fault.
-	held, down := t.diary.latest(topicHeld, troubled), lineset.NewBitmap(ids)
-	cohorts = t.onsets.cohorts
+	held, down, onsets := t.diary.latest(topicHeld, unwell), lineset.NewBitmap(ids), t.onsets.cohorts
 	for n, c := range held {
-		for ; len(cohorts) > 0 && cohorts[0].Onset <= c.Onset; cohorts = cohorts[1:] {
-			down.Include(cohorts[0].Lines)
+		for ; len(onsets) > 0 && onsets[0].Onset <= c.Onset; onsets = onsets[1:] {
+			down.Include(onsets[0].Lines)
 		}
 		held[n].Lines = c.Lines.In(down.Word)
 	}
@@ -87,13 +130,15 @@ func (t *Tracker) recallSpells() {
 	t.heldBack.keep(all, ids)
 }
 
-// neverCalm gives the lines that have not been seen well for recent windows in a row, within Memory.
-func (h *history) neverCalm(at int) uint64 {
-	var calm uint64
-	for age := 0; age+recent <= Memory; age++ {
-		if (h.deferred >> age).last(recent) == 0 {
-			calm |= ^(h.alerts.between(at, age, age+recent) | h.blind.between(at, age, age+recent))
+// neverCalm gives the lines that have not been seen well for recent windows in a row, within the last so many.
+func (h *history) neverCalm(windows int) lineset.Mask {
+	return func(at int) uint64 {
+		var calm uint64
+		for age := 0; age+recent <= windows; age++ {
+			if (h.deferred >> age).last(recent) == 0 {
+				calm |= ^(h.alerts.between(at, age, age+recent) | h.blind.between(at, age, age+recent))
+			}
 		}
+		return ^calm
 	}
-	return ^calm
 }

@@ -246,3 +246,13 @@ func TestLinesThatWereBlindUntilTheirRepairGetNoTicketsOfTheirOwn(t *testing.T) 
 	s.play(30, seen{})
 	s.expect("fault resolved critical port region-0/node-0/port-0 0")
 }
+
+func TestBlipsCostTheDiaryNothingWhileTicketsAreHeld(t *testing.T) {
+	s := newCarrier(t, 10*node, "ticket_after: 8h")
+	for window := range 100 {
+		s.play(1, seen{blind: every(100, window, 90)})
+	}
+	if len(s.sighted) > 0 {
+		t.Errorf("%d sightings are stored", len(s.sighted))
+	}
+}

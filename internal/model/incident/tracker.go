@@ -102,6 +102,7 @@ type Tracker struct {
 	silencedBy *facts.Table   // the labels by which silenced was found
 	// See held.go. onsets has the lines that are down and in no incident, and heldBack those whose tickets are held.
 	onsets, heldBack spells
+	onsetsNoted      int64 // the diary has the onsets through this window
 	holds
 	// See lost_gasps.go. unexplained are the lines that a power cut has just been found not to explain.
 	unexplained lineset.Set
@@ -129,7 +130,7 @@ type Tracker struct {
 func NewTracker(policy Policy, schedule wire.Schedule) *Tracker {
 	return &Tracker{
 		policy: policy, schedule: schedule, next: 1, at: map[site][]*tracked{}, pastCuts: map[site]int64{},
-		diary: diary{lines: map[entry]lineset.Set{}}, onsets: spells{topic: topicOnsets}, heldBack: spells{topic: topicHeld},
+		diary: diary{lines: map[entry]lineset.Set{}},
 	}
 }
 
