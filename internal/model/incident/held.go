@@ -25,6 +25,8 @@ type holds struct {
 func (t *Tracker) followOnsets() {
 	briefs := slices.DeleteFunc(slices.Clone(t.muting.briefs), func(s Silence) bool { return t.now.Sub(s.End()) > t.youngFor(s) })
 	t.holds = holds{}
+	adopts := t.spellsUnknown
+	t.spellsUnknown = false
 	if t.policy.TicketAfter == 0 && len(briefs) == 0 && len(t.heldBack.cohorts) == 0 {
 		t.onsets, t.heldBack = spells{}, spells{}
 		return
@@ -40,6 +42,9 @@ func (t *Tracker) followOnsets() {
 		longest = max(longest, s.UpTo)
 	}
 	t.beginOnsets(lineset.Select(ids, func(at int) uint64 { return t.troubled(at) &^ t.onsets.lines.Word(at) }))
+	if adopts {
+		t.adoptSpells(briefs)
+	}
 	t.noteOnsets(afterOff, t.windowsToKeep(longest))
 	t.spared, t.uncovered, t.unticketed = lineset.NewBitmap(ids), lineset.NewBitmap(ids), lineset.NewBitmap(ids)
 	for _, c := range t.onsets.cohorts {
@@ -182,12 +187,17 @@ func (s side) withoutHeld(parts []part) (due []part) {
 		}
 		held := p.Lines.In(func(at int) uint64 { return s.unticketed.Word(at) &^ s.history.alerts.fitful(at) })
 		held = held.Without(held.Where(s.pagesAlone))
-		first := held.In(func(at int) uint64 { return ^s.heldBack.lines.Word(at) })
-		s.heldBack.begin(Cohort{s.window, first})
-		s.diary.note(entry{topicHeld, s.window}, s.windowsToKeep(s.policy.TicketAfter), first)
+		s.holdBack(Cohort{s.window, held})
 		due = append(due, s.heldBack.date(p.with(p.Lines.Without(held)))...)
 	}
 	return due
+}
+
+// holdBack notes when some lines would have got their tickets, unless that is known.
+func (t *Tracker) holdBack(c Cohort) {
+	c.Lines = c.Lines.In(func(at int) uint64 { return ^t.heldBack.lines.Word(at) })
+	t.heldBack.begin(c)
+	t.diary.note(entry{topicHeld, c.Onset}, t.windowsToKeep(t.policy.TicketAfter), c.Lines)
 }
 
 // heldFaults returns the lines that alert, and whose tickets are held, with the onsets that those would have.

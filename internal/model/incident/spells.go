@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 )
@@ -111,7 +112,8 @@ func (t *Tracker) recallSpells() {
 	}
 	t.onsets.keep(all, ids)
 	unknown := unwell.In(func(at int) uint64 { return ^t.onsets.lines.Word(at) })
-	if t.diary.has(topicOnsets) { // A lasting spell that it lacks began before all that it has.
+	t.spellsUnknown = !t.diary.has(topicOnsets)
+	if !t.spellsUnknown { // A lasting spell that it lacks began before all that it has.
 		forgotten := unknown.Where(func(line uint32) bool { return h.sinceOnset(line) > lastingSpell })
 		t.onsets.begin(Cohort{0, forgotten})
 		unknown = unknown.Without(forgotten)
@@ -140,5 +142,28 @@ func (h *history) neverCalm(windows int) lineset.Mask {
 			}
 		}
 		return ^calm
+	}
+}
+
+// adoptSpells guesses what 0.7.0 did not store, once the policy and the silences are known. A line that has alerted for all of
+// Memory with no incident was being held: by a brief silence that could still cover it, or else for its ticket.
+func (t *Tracker) adoptSpells(briefs []Silence) {
+	oldest := t.window - Memory + 1
+	lines := t.onsets.through(oldest).In(t.history.alerted).In(t.free)
+	for _, s := range briefs {
+		_, until := s.Span()
+		last := min(oldest, t.schedule.At(until.Add(-time.Nanosecond))-1)
+		if covers := t.coversOf(last, []Silence{s}); s.Every > 0 || len(covers.forLong)+len(covers.briefly) == 0 {
+			continue
+		}
+		covered := t.heldBy([]Silence{s}, lines)
+		lines = lines.Without(covered)
+		t.onsets.keep(func(at int) uint64 { return ^covered.Word(at) }, t.topology.Len())
+		t.onsets.begin(Cohort{last, covered})
+	}
+	if t.policy.TicketAfter > 0 {
+		covers := t.coversOf(oldest, briefs)
+		lines = lines.Without(t.heldBy(slices.Concat(covers.forLong, covers.briefly), lines))
+		t.holdBack(Cohort{oldest, lines})
 	}
 }

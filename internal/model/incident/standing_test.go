@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // A hold only delays, and a power cut explains only what fits it.
@@ -254,5 +255,35 @@ func TestBlipsCostTheDiaryNothingWhileTicketsAreHeld(t *testing.T) {
 	}
 	if len(s.sighted) > 0 {
 		t.Errorf("%d sightings are stored", len(s.sighted))
+	}
+}
+
+// 0.7.0 stored nothing about the lines that it held.
+func TestLinesThatTheLastReleaseHeldStayHeld(t *testing.T) {
+	for policy, c := range map[string]struct {
+		lines []uint32
+		upTo  time.Duration
+	}{
+		"ticket_after: 8h": {every(port+1, 0, 90), 0},
+		"":                 {span(0, 90), time.Hour},
+	} {
+		s := newCarrier(t, 10*node, policy)
+		from := schedule.End(s.window)
+		var silences []incident.Silence
+		if c.upTo > 0 {
+			silences = []incident.Silence{{ID: 1, From: from, Until: from.Add(time.Hour / 4), Plan: incident.Plan{UpTo: c.upTo}}}
+		}
+		var records []incident.Window
+		for window := range 300 {
+			if window == 200 {
+				s.sighted = nil
+				s.tracker = s.rebuild(incident.DefaultPolicy(), records, nil)
+				s.tracker.SetRules(must.Get(incident.ParseRules([]byte(policy))))
+			}
+			records = append(records, s.record(seen{clear: c.lines[:min(window, 80)]}))
+			s.tracker.Heed(silences, schedule.End(s.window), s.epoch.Inventory)
+			s.step(records[window])
+		}
+		s.expect()
 	}
 }

@@ -102,6 +102,7 @@ type Tracker struct {
 	silencedBy *facts.Table   // the labels by which silenced was found
 	// See held.go. onsets has the lines that are down and in no incident, and heldBack those whose tickets are held.
 	onsets, heldBack spells
+	spellsUnknown    bool  // it was restored from a diary that has no onsets
 	onsetsNoted      int64 // the diary has the onsets through this window
 	holds
 	// See lost_gasps.go. unexplained are the lines that a power cut has just been found not to explain.
