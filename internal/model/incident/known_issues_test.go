@@ -1,0 +1,29 @@
+package incident_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+// Modems that are slow to start go from off to blind too. Collectors could tell the two apart, but are not asked.
+func TestKnownIssueANodeThatGoesDarkInAPowerCutPagesLate(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.play(10, seen{off: span(0, node)})
+	s.play(12, seen{blind: span(0, node)})
+	knownbug.Shows(t, s.pages() == 0, "after 2 minutes there are %d pages", s.pages())
+}
+
+// Collectors are asked only about a port that has enough lost gasps for a page of its own.
+func TestKnownIssueASmallCutThatBeganInAnOutageOfTheClusterPassesForLostGasps(t *testing.T) {
+	s := newScene(t, 10*node)
+	both := seen{clear: slices.Concat(span(0, 8), span(port, 8)), off: slices.Concat(span(8, port-8), span(port+8, port-8))}
+	cut := s.window + 5
+	s.offFrom(cut+40, both.off)
+	s.play(90, seen{deferred: true})
+	s.play(1, both)
+	s.commit(s.tracker.Late(cut, true, s.clearAlerts(both.clear)))
+	s.play(100, both)
+	knownbug.Shows(t, len(s.heard()) == 0, "16 lines of two ports are cut, and the incidents are %q", s.titles())
+}
