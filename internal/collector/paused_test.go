@@ -2,8 +2,10 @@ package collector
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -31,4 +33,27 @@ func TestACollectorSaysThatABouncedLineWorksInEachWindowThatItIsBlind(t *testing
 			t.Error("the line was never blind")
 		}
 	})
+}
+
+// The tracker gives a repaired page's last lines no tickets while their collectors say either.
+func TestACollectorSaysWhyAnEvacuatedLineIsBlindAfterItsRepair(t *testing.T) {
+	for name, c := range map[string]struct {
+		anchor          anchor.Anchor
+		faulty, healthy levels
+		want            string
+	}{
+		"a level": {gauge("snr_margin_db", 20.5, 0.02), levels{"snr_margin_db": 8.5}, levels{"snr_margin_db": 20.5}, wire.WarmingUp},
+		"pings":   {worked("probe_success"), levels{"probe_success": 0}, levels{"probe_success": 1}, wire.Recovering},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBenchOn(t, "", nil)
+			b.tell(troubleOf(l3, l3))
+			b.answering(evacuated(c.anchor)...)
+			b.feedLevels(60, c.healthy, c.faulty)
+			wantStory(t, b.feedLevels(6, c.healthy, c.healthy), 3, `\?+`)
+			if why := b.reasons.find(wire.Now, "L3"); len(why) != 1 || why[0].Metric != c.want {
+				t.Errorf("%s: it says %v", name, why)
+			}
+		})
+	}
 }

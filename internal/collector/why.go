@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/memory"
 	"github.com/quorvet/quorvet/internal/collector/places"
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -23,6 +24,8 @@ type reasons struct {
 	warming map[string]time.Duration
 	// paused has the lines that had no verdict in the last window, though they work again.
 	paused map[string]bool
+	// recovering has those that had none only because they have not been calm for long enough.
+	recovering map[string]bool
 	// answered has for how many windows in a row the shared addresses of some lines have passed.
 	answered map[string]int
 	// off has those that were off in the last window.
@@ -77,6 +80,9 @@ func (r *reasons) find(window int64, line string) []wire.Reason {
 	if window == wire.Now && r.paused[line] {
 		return []wire.Reason{{Metric: wire.Paused}}
 	}
+	if window == wire.Now && r.recovering[line] {
+		return []wire.Reason{{Metric: wire.Recovering}}
+	}
 	found, _ := r.recent.Find(window, line)
 	if len(found) == 0 && r.hungUp[line] {
 		return hungUp
@@ -98,8 +104,12 @@ func (c *Collector) keepReasons() {
 	found := slices.Grow(c.placeReasonsLocked(), len(r.notable))
 	witnesses := c.witnessesLocked()
 	paused, awaited, hungUp := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	recovering := map[string]bool{}
 	for _, v := range r.notable {
 		if math.IsNaN(v.p) {
+			if name := r.lineTable.lines[v.line]; !r.off[name] && c.memory.Doubt(name).Reason == memory.Recovering {
+				recovering[name] = true
+			}
 			if !r.off[r.lineTable.lines[v.line]] && c.detector.Paused(v.line) {
 				paused[r.lineTable.lines[v.line]] = true
 			}
@@ -124,7 +134,7 @@ func (c *Collector) keepReasons() {
 	defer c.reasons.mu.Unlock()
 	c.noteOffLocked(r)
 	c.notePollsLocked(r)
-	c.reasons.witnesses = witnesses
+	c.reasons.witnesses, c.reasons.recovering = witnesses, recovering
 	c.reasons.paused, c.reasons.off, c.reasons.hungUp, c.reasons.awaited = paused, r.off, hungUp, awaited
 	c.reasons.recent.Add(r.window, found, max(256<<10, reasonBytes*len(r.lineTable.lines)))
 }

@@ -289,6 +289,7 @@ func (p *pass) step(ctx context.Context, window int64) error {
 	w.Paused = func(lines lineset.Set) lineset.Set {
 		return p.blindBecause(ctx, lines, func(_ uint32, why wire.Reason) bool { return why.Metric == wire.Paused })
 	}
+	w.Mending = func(lines lineset.Set) lineset.Set { return p.blindBecause(ctx, lines, isMending) }
 	w.AroundOutage = func(last int64, visit func(incident.Hindsight)) {
 		if err := p.aroundOutage(last, visit); err != nil && !gone(err) {
 			p.Logger.Warn("cannot tell whether lines were repaired in an outage", "window", last, "error", err)

@@ -33,6 +33,11 @@ func (p *pass) warming(ctx context.Context, lines lineset.Set) lineset.Set {
 	})
 }
 
+// isMending reports whether a blind line has samples, and only has yet to earn a verdict.
+func isMending(_ uint32, why wire.Reason) bool {
+	return why.Metric == wire.Paused || why.Metric == wire.WarmingUp || why.Metric == wire.Recovering
+}
+
 // blindBecause asks why some lines have no verdicts, and returns those whose reasons suit.
 func (p *pass) blindBecause(ctx context.Context, lines lineset.Set, suits func(uint32, wire.Reason) bool) lineset.Set {
 	if p.WhyBlind == nil {

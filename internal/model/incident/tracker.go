@@ -30,7 +30,7 @@ type Window struct {
 	Warming func(lineset.Set) lineset.Set
 	// Paused, if set, returns those of a few blind lines that work, but have failed too often to pass yet.
 	Paused func(lineset.Set) lineset.Set
-	// Mending, if set, returns those and the ones that only have yet to be calm for long enough, as after an evacuation.
+	// Mending, if set, returns those and the ones that are being learnt, or have yet to be calm for long enough, as after an evacuation.
 	Mending func(lineset.Set) lineset.Set
 	// Repaired, if set, reports whether most of a place's collectors have lately vouched for its repair. It must not wait for them.
 	Repaired func(Repair) bool

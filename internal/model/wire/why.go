@@ -23,11 +23,13 @@ const (
 
 // A question about the window Now asks why a line has no verdict.
 // The value of WarmingUp is the seconds between the line's polls. Paused says that it works, but has failed too often to pass yet.
+// Recovering says that it may have been faulty, and has not been calm for long enough.
 // AddressAnswers says that the address at which it failed answers again, though perhaps for another line.
 const (
 	Now            = 0
 	WarmingUp      = "warming up"
 	Paused         = "fault paused"
+	Recovering     = "recovering"
 	AddressAnswers = "shared address answers"
 )
 
