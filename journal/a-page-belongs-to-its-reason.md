@@ -49,3 +49,5 @@ Old and new ran alternately, three times each, on three cores of a busy machine,
 | A power cut of 100,000 | 38.4, 43.2, 43.2 | 36.8, 37.7, 40.9 |
 | The same, with held tickets | 38.4, 44.1, 44.2 | 39.2, 47.1, 51.8 |
 | A storm's first window | 406, 418, 427 | 402, 442, 446 |
+
+A storm of 50,000 lines that each page by a rule took 9.5, 10.3 and 11.3 s, since each left the storm's incident by itself. They now leave together, in 0.8, 1.2 and 1.2 s (`-bench PageAlone`).

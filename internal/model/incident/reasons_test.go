@@ -223,3 +223,15 @@ func TestAShareGoesByTheLabelsAsTheyAreNow(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkAStormWith50000LinesThatPageAlone(b *testing.B) {
+	vips := every(40, 0, 50_000)
+	for b.Loop() {
+		b.StopTimer()
+		s := newScene(b, 2_000_000)
+		s.label("page: [{label: tier=vip}]", map[string][]uint32{"tier=vip": vips})
+		w := s.record(seen{clear: vips})
+		b.StartTimer()
+		must.Get(s.tracker.Step(w, s.epoch))
+	}
+}

@@ -55,10 +55,35 @@ func (t *Tracker) pageByRules() {
 		t.sides(Fault, func(s side) {
 			groups := s.groupsFor(rule)
 			pages := s.pagesOf(rule, groups)
+			s.leaveSummaries(groups)
 			for _, g := range groups {
 				s.pageFor(pages, g)
 			}
 		})
+	}
+}
+
+// leaveSummaries takes the lines of some groups out of the incidents of scattered faults, all at once, since each move copies
+// a storm's lines. The last part from each stays, so that pageFor sees whether that is left with none.
+func (t *Tracker) leaveSummaries(groups []*ruledGroup) {
+	type source struct {
+		from  *tracked
+		onset int64
+	}
+	leaving, seen := map[source][]Cohort{}, map[*tracked]bool{}
+	for _, g := range slices.Backward(groups) {
+		for n, p := range g.parts {
+			if p.from == nil || !p.from.Scattered || p.from.endsWithItsLines() {
+				continue
+			}
+			if at := (source{p.from, p.Onset}); seen[p.from] {
+				leaving[at], g.parts[n].from = append(leaving[at], p.Cohort), nil
+			}
+			seen[p.from] = true
+		}
+	}
+	for at, cohorts := range leaving {
+		t.move(nil, part{at.from, Cohort{at.onset, LinesOf(cohorts)}})
 	}
 }
 
