@@ -4,7 +4,11 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
+
+const modemConfig = "metrics: {onu_state: {measures: state, on_change: true}}"
 
 // inModemPlant has L1's states and counters labelled with its modem's serial number. Each step gives a serial and a state.
 // A new collector then reads the states back, but not the old counters. play polls some serials, and returns L1's story.
@@ -22,7 +26,7 @@ func inModemPlant(t *testing.T, away time.Duration, steps [][2]string, test func
 		time.Sleep(away)
 		p.data = p.t.TempDir()
 		p.restartAfter(0)
-		p.takeMetricConfig("metrics: {onu_state: {measures: state, on_change: true}}")
+		p.takeMetricConfig(modemConfig)
 		test(p, set, func(serials ...string) string {
 			before := len(p.sent())
 			for range 16 {
@@ -72,4 +76,21 @@ func TestALinkThatIsReadBackBesideAnotherIsNotTakenForReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its series is dropped a day after it was replaced, and each new line has the past read again.
+func TestAReplacedStateIsNotRevivedOnceItHasBeenDropped(t *testing.T) {
+	lengthy.Test(t)
+	inModemPlant(t, time.Minute, [][2]string{{"A", "up"}, {"A", "los"}, {"C", "up"}}, func(p *plant, set func(_, _ string), play func(...string) string) {
+		play("C")
+		p.stop()
+		time.Sleep(25 * time.Hour)
+		p.restartAfter(0)
+		p.takeMetricConfig(modemConfig)
+		play("C")
+		p.assign(p.duty(0, 1, 2, 3, 4))
+		wantLetters(p.t, play("C"), `\.+`)
+		set("C", "los")
+		wantLetters(p.t, play("C"), `A+`)
+	})
 }

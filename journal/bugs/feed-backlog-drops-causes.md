@@ -11,4 +11,4 @@ The danger is a line that came back and was cut within that stretch. So each lin
 
 **Test.** `TestACauseThatKafkaBringsLateCountsForItsOwnOutage`.
 
-**Cost.** Every sample of a backlog now reaches the detector, and not only each series' latest. Fresh samples take one more comparison, off their short cut.
+**Cost.** Every sample of a backlog now reaches the detector, and not only each series' latest. Fresh samples take one more comparison, off their short cut. `BenchmarkAFedWindow`, timed alternately on a busy machine, took 110, 82 and 101 ms before, and 100, 97 and 99 after. Reading a backlog was not timed.
