@@ -78,14 +78,19 @@ func alertsIn(reports []wire.Report, line uint32) string {
 }
 
 // One line's modem dozes, and so answers the first ping of each train slowly. The other's poller sends five delays with no label
-// between them, and the first has a fault. The samples are the same for ever. Dozing modems are ordinary, and must read healthy.
-func TestLimitAFaultInTheFirstOfSomeUntaggedDelaysLooksLikeAModemThatDozes(t *testing.T) {
+// between them, and the first has a fault. The samples are the same for ever. Both could be blind, since the slow ping is new since the warm-up.
+func TestKnownIssueAFaultInTheFirstOfSomeUntaggedDelaysLooksLikeAModemThatDozes(t *testing.T) {
 	lengthy.Test(t)
 	type world struct{ waking, fault float64 }
 	eachCase(t, map[string]world{"healthy": {waking: 262}, "faulty": {fault: 262}}, func(t *testing.T, _ string, w world) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		b.pollRows(40, "rtt_ms", 2*time.Millisecond, 38, 38, 38, 38, 38)
-		wantLetters(t, b.pollRows(30, "rtt_ms", 2*time.Millisecond, 38+w.waking+w.fault, 38, 38, 38, 38), `\.+`)
+		got := b.pollRows(30, "rtt_ms", 2*time.Millisecond, 38+w.waking+w.fault, 38, 38, 38, 38)
+		if w.fault == 0 {
+			wantLetters(t, got, `\.+`)
+			return
+		}
+		knownbug.Shows(t, strings.Trim(got, ".") == "", "a line that has become 262 ms slower reads %s", got)
 	})
 }
 
