@@ -114,6 +114,24 @@ func TestAnOptionalSignalWhoseUnchangedValuesAreLeftOutBlindsNoLine(t *testing.T
 	})
 }
 
+// L1 is polled, or its subscription has reconnected. Only the config says whether L0 may leave its light out.
+func TestAnotherLinesRepeatsDoNotDecideWhetherOneMayLeaveThemOut(t *testing.T) {
+	type world struct {
+		declared rules
+		want     string
+	}
+	eachCase(t, map[string]world{
+		"it is optional": {optionalLight, `\?{0,2}\.+`},
+		"it is due":      {nil, `\?{0,2}\.{28,}\?+`},
+	}, func(t *testing.T, _ string, w world) {
+		b := newBenchWith(t, "", assignment(0, names(0, 2)), w.declared)
+		for poll := range 50 {
+			b.pollTwo(1, window, pick(poll < 30, fmt.Sprintf("link_up=1,rx_power_dbm=-20.%d", poll%2), "link_up=1"), withLight)
+		}
+		wantLetters(t, story(b.sent(), 0), w.want)
+	})
+}
+
 // Nothing says what an undeclared gauge is. Both worlds send the same samples: it stops on one line, whose link is up.
 // In one it is the quality of a call that has ended, and a line that was blind between calls would hardly ever be judged.
 // In the other it is a level whose sensor has failed. Only the config tells them apart.

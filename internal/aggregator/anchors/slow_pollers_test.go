@@ -44,15 +44,17 @@ func onPolls(t *testing.T, every time.Duration, point func(line int) string, tes
 }
 
 func TestANewClusterWithSlowPollsOpensNoIncident(t *testing.T) {
-	for every, point := range map[time.Duration]string{time.Minute: "ifOperStatus=1", 15 * time.Minute: "rx_power_dbm=-19.4"} {
-		t.Run(fmt.Sprint(every, point), func(t *testing.T) {
-			onPolls(t, every, func(int) string { return point }, func(c *carrier) {
-				time.Sleep(2*every + 8*time.Minute)
-				for found, err := range c.operator.Incidents(c.t.Context(), client.IncidentQuery{}) {
-					c.t.Errorf("it has the incident %q", must.Get(found, err).Title)
-				}
+	for _, every := range []time.Duration{time.Minute, 15 * time.Minute} {
+		for _, point := range []string{"ifOperStatus=1", "rx_power_dbm=-19.4"} {
+			t.Run(fmt.Sprint(every, point), func(t *testing.T) {
+				onPolls(t, every, func(int) string { return point }, func(c *carrier) {
+					time.Sleep(2*every + 8*time.Minute)
+					for found, err := range c.operator.Incidents(c.t.Context(), client.IncidentQuery{}) {
+						c.t.Errorf("it has the incident %q", must.Get(found, err).Title)
+					}
+				})
 			})
-		})
+		}
 	}
 }
 

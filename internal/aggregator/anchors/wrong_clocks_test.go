@@ -17,7 +17,7 @@ import (
 
 // The collectors' clocks stand still for some of the power cut, or jump ahead. No others do.
 func TestAFaultInAnOutageIsRecordedOnTimeIfOnlyItsCollectorsClocksAreWrong(t *testing.T) {
-	for _, behind := range []time.Duration{50 * time.Second, 8 * time.Minute, -200 * time.Second} {
+	for _, behind := range []time.Duration{50 * time.Second, 8 * time.Minute, -40 * time.Second, -200 * time.Second} {
 		t.Run(behind.String(), func(t *testing.T) { recordAFaultDespiteWrongClocks(t, behind, 0) })
 	}
 }

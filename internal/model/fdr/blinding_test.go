@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -27,4 +28,18 @@ func TestLiarsCannotBlindALineThatEveryHonestMemberPasses(t *testing.T) {
 			}
 		}
 	}
+}
+
+// One honest member has a p-value just under the cut, as it has in one window of a thousand, and the other ten pass the line.
+func TestKnownIssueMembersWithoutDataBlindALineThatTheyCouldNotHaveMadeAlert(t *testing.T) {
+	r := defaultRule(t, 2_000_000, 21, 0.05)
+	beside := func(minority *Report) View {
+		weak := []*Report{{Lines: []uint32{0}, P: []P{r.Cut()}}}
+		return r.Merge(1, slices.Concat(weak, slices.Repeat([]*Report{{}}, 10), slices.Repeat([]*Report{minority}, 10)))
+	}
+	if view := beside(&Report{Lines: []uint32{0}, P: []P{Strong}}); len(view.Candidates) > 0 {
+		t.Fatalf("ten strong p-values do make it a candidate: %+v", view)
+	}
+	view := beside(&Report{NoData: []uint32{0}})
+	knownbug.Shows(t, len(view.Contested) > 0, "with ten members that have no data, the contested lines are %v", view.Contested)
 }
