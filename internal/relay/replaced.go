@@ -14,8 +14,12 @@ import (
 // So the relay marks a series as replaced once a later one has the labels that are polled now, in place of some that no longer are.
 // A member's config may tell the two apart, so it is not dropped until its successor has been replaced in turn.
 
-// fewBeats is enough to show which labels are polled.
-const fewBeats = 2
+const (
+	// fewBeats is enough to show which labels are polled.
+	fewBeats = 2
+	// settledAfter lets the members come to the same view first.
+	settledAfter = 5 * time.Minute
+)
 
 func (h *shelf) reviewReplaced(l *line, now second) {
 	unpolled := 0
@@ -32,7 +36,7 @@ func (h *shelf) reviewReplaced(l *line, now second) {
 			continue
 		}
 		h.review(alike, pollsBeside(alike[0], now), now)
-		h.dropReplaced(alike)
+		h.dropReplaced(alike, now)
 	}
 }
 
@@ -61,8 +65,8 @@ func (h *shelf) review(alike []*series, polls *polledLabels, now second) {
 
 // follows reports whether a series began after another's last change, and has the later value. If they ran side by side, they are two links.
 func (h *shelf) follows(next, old *series, alike []*series) bool {
-	changed := old.values[old.newest()].at
-	if next.values[next.newest()].at < changed {
+	changed, its := old.values[old.newest()].at, next.values[next.newest()].at
+	if its < changed || its == changed && next.born <= old.born { // A device's own stamp is the same under all labels.
 		return false
 	}
 	rest := h.identity(next).Rest
@@ -72,10 +76,11 @@ func (h *shelf) follows(next, old *series, alike []*series) bool {
 }
 
 // dropReplaced keeps the last to be replaced, and any other with a value that the rest lack. That may show that their link has worked.
-func (h *shelf) dropReplaced(alike []*series) {
+func (h *shelf) dropReplaced(alike []*series, now second) {
 	for _, s := range alike {
 		outlived := func(other *series) bool { return other.replaced && other.born > s.born }
-		if s.replaced && slices.ContainsFunc(alike, outlived) && (s.measured() || s.addsNoValue(alike)) {
+		settled := s.replaced && now.since(s.heard) > settledAfter
+		if settled && slices.ContainsFunc(alike, outlived) && (s.measured() || s.addsNoValue(alike)) {
 			h.drop(s)
 		}
 	}

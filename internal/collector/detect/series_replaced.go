@@ -62,11 +62,11 @@ func (d *Detector) sawRelabelling(r ref, sibling *binding) bool {
 	})
 }
 
-// pollsOnlySuccessor reports whether a sibling began after a state's last sample, and the line is polled under its labels alone.
+// pollsOnlySuccessor reports whether a sibling began with a state's last sample or after it, and the line is polled under its labels alone.
 // Had the two run side by side, they would be two links, and one that is down may well have no counters.
 func (d *Detector) pollsOnlySuccessor(r ref, sibling *binding) bool {
 	m, o := d.bound(r)
-	if !o.onChange(m) || min(sibling.Began, sibling.Source.Newest.Time) <= o.Source.Newest.Time {
+	if !o.onChange(m) || min(sibling.Began, sibling.Source.Newest.Time) < o.Source.Newest.Time {
 		return false
 	}
 	from, to := o.Source.Rest, sibling.Source.Rest
