@@ -13,4 +13,14 @@ The parsers keep the series that are still sent, where they used to start afresh
 
 **Tests.** `TestAYearOfChurnCostsNoStateAndLittleRoom`, `TestAStateStaysHoweverFullTheRelayIs`, `TestALineThatIsFullOfSessionsStillTakesAState`, `TestALineWithTooManySeriesCostsNoOther` and `TestSeriesThatAreStillSentOutlastThoseThatAreNot`.
 
-**Cost.** The journal has one more kind of record. The limits are higher, so a relay or a collector that is sent that much takes more memory. COSTLINE
+**Cost.** The journal has one more kind of record. The limits are higher, so a relay or a collector that is sent that much takes more memory. A collector that takes over half a core now leaves 15% of its heap for garbage, and not 4%.
+At 340,000 series that took its first 45 s after a restart from 40 to 50 s of processor time down to 19 and 29, and its peak from about 425 MiB to 360 and 476.
+
+These are nanoseconds a sample, run in turn on busy cores. The noise is larger than any difference.
+
+| benchmark | before | after |
+| --- | --- | --- |
+| The relay's `BenchmarkTake` | 70, 95, 82 | 98, 96, 69 |
+| A member's `BenchmarkIntake` | 39, 36, 33 | 27, 32, 36 |
+
+The year of churn has five lines. It has not been run with 100,000.
