@@ -16,6 +16,8 @@ type account struct {
 	answers minute
 	// A silence may be the committee's doing until the line answers a probe that left after overdrawnUntil.
 	overdrawnUntil time.Duration
+	strained       bool // the modem did not answer the member's first train
+	calmFrom       time.Duration
 }
 
 // shareOfMinute returns the answers that one member may have in a minute.
@@ -43,17 +45,31 @@ func (l *line) saves(now time.Duration) bool {
 		return false
 	}
 	warned := l.modem.Counts > 0 || now-l.silences.returnedAt < rest
-	return l.endsPeriod(now) || warned && !l.silences.scattered()
+	return l.endsPeriod(now) || warned && !l.silences.scattered() || l.calms()
+}
+
+// A committee at full speed silences some modems for only a second or two at a time, which looks like partial loss, and keeps it
+// at full speed. Such a modem has failed its first trains. So its members all begin to save at the same moments, calmEvery apart.
+// Each goes on until it loses a probe, but for those of the first calmAfter, in which the modem may still be spent.
+const calmEvery, calmAfter = 4 * time.Minute, 15 * time.Second
+
+// calms reports whether the member saves for that reason.
+func (l *line) calms() bool {
+	return l.account.strained && l.losses.Unsettled() && l.silences.beganAt < l.account.calmFrom+calmAfter
+}
+
+// noteCalm finds the latest of those moments.
+func (l *line) noteCalm(c clock) {
+	l.account.calmFrom = c.slot(c.now-calmEvery, calmEvery, fraction(l.hash))
 }
 
 // savingWait returns how long after its last probe a member that saves may send the next.
 func (l *line) savingWait() time.Duration {
 	share := max(l.shareOfMinute(), 1)
 	room, even := l.account.answers.fallsUnder(share)-l.sent, longestPeriod/time.Duration(share)
-	switch {
-	case l.endsPeriod(l.sent), l.sent-l.silences.returnedAt < longestPeriod: // A line that flaps answers only part of the time.
-		return max(room, even/2)
-	case l.left > 0 && !l.floor.swollen(): // A loss or a tip gets what is left at once.
+	// A loss or a tip gets what is left at once. Just after a silence the probes keep even, so that they meet the next.
+	justReturned := l.endsPeriod(l.sent) || l.sent-l.silences.returnedAt < longestPeriod
+	if l.left > 0 && !l.floor.swollen() && !justReturned {
 		return room
 	}
 	return max(room, even)

@@ -207,6 +207,7 @@ func (p *Prober) give(group []flight) {
 	if l.troubled != troubled || l.modem.Counts != counts {
 		p.bookTrain(l)
 	}
+	l.noteCalm(p.clock)
 	p.weighStorm(l)
 	p.judgeTrial(f)
 	p.checkSilence(l)

@@ -99,6 +99,7 @@ func (p *Prober) learn(l *line, t *train) {
 		counts = max(m.Counts-1, 0)
 	}
 	if firstFailed { // The other members may need several trains too.
+		l.account.strained = true
 		l.silences.measuredBy = p.now + wholeTrains*l.calendar().round()
 	}
 	if counts == 0 && (m.Counts > 0 || rate < fewPings) {
