@@ -113,7 +113,7 @@ func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows P
 	describePatch(ctx, result)
 	lines.why.By = mark.By
 	keys, revision := p.keys, head.NextRevision()
-	p.keys, p.put, p.newer = nil, nil, nil
+	p.keys, p.put, p.newer = nil, nil, state.Newer{}
 	var done state.Plan
 	switch {
 	case p.inSteps:
@@ -175,6 +175,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 	var puts, retirements facts.Sorter
 	var stamps paged.List[topology.Stamp]
 	var rows uint32
+	keys := state.KeyMaker{Adds: !p.knownOnly}
 	renamable, live := p.renamable(head), head.Facts.Scanning()
 	p.numbers = putNumbers{lines: before, byName: map[string]uint32{}}
 	for put, err := range p.put {
@@ -189,14 +190,18 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		var was topology.Place
 		id, issued := before.Lookup(row.Line)
 		known, former, stated := issued && before.Active(id), id, row.Address
+		var doubtful state.Aspects
 		if known {
-			p.newer.TrimPlace(&row)
+			doubtful = p.newer.Trim(&row)
 		}
 		named := aspectsOf(row)
 		switch {
-		case !known && (p.knownOnly || p.newer.Retired(row.Line)):
+		case !known && p.newer.CameOrWent(row.Line):
 			addName(&result.Unknown, row.Line)
-			p.keys = p.keys.AddPut(row, state.LineClaim{Sets: named}, false)
+			continue
+		case !known && p.knownOnly:
+			addName(&result.Unknown, row.Line)
+			keys.Put(&row, state.LineClaim{Sets: named})
 			continue
 		case known && cmp.Or(row.Region, row.Node, row.Port) == nil: // It stays where it is, wherever that is.
 		case issued:
@@ -218,10 +223,10 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 			relabelled := row.Labels != nil && live.Differs(id, facts.Patch{Labels: row.Labels})
 			claim = state.LineClaim{Sets: named, Firm: when(placed, state.PlaceAspect) | when(relabelled, state.LabelsAspect)}
 		}
-		if err := p.newer.Permits(row.Line, claim.Firm); err != nil {
-			return lines, result, err
+		if claim.Firm&doubtful != 0 {
+			return lines, result, state.MayUndo(row.Line)
 		}
-		p.keys = p.keys.AddPut(row, claim, !p.knownOnly)
+		keys.Put(&row, claim)
 		differs := live.Differs(id, row.Patch)
 		edit := facts.Edit{Line: id, Patch: row.Patch}
 		if issued && !known {
@@ -246,10 +251,10 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		if _, known := before.Lookup(name); !known {
 			return lines, result, fmt.Errorf("retire %d: there is no line %.200q", i+1, name)
 		}
-		p.keys = p.keys.AddRetirement(name)
 		if p.newer.Listed(name) {
 			continue
 		}
+		keys.Keys = keys.Keys.Add(name, state.Carrying(0))
 		if id, active, twice := editor().Retire(name); active && twice == nil {
 			retirements.Add(facts.Retiring(id))
 		}
@@ -262,7 +267,8 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 	result.Unchanged, result.NewLabels = int(rows)-result.Unknown.Count-result.Changed.Count-result.Added.Count, head.Facts.NewLabels(edits.All)
 	result.Risks = slices.Concat(retirementRisk(len(lines.LinesRetired), before), placeRisk(lines), lines.identityRisks(head), lines.undoRisks(head, &stamps))
 	refusedAnyway := len(result.Risks) > 0 && !p.acceptRisks
-	p.inSteps = !p.dryRun && !refusedAnyway && (p.keys.Len() > state.StepRows || lines.inSteps())
+	p.inSteps = !p.dryRun && !refusedAnyway && (keys.Keys.Len() > state.StepRows || lines.inSteps())
+	p.keys = keys.Finish(p.inSteps)
 	if err = head.Facts.Admits(edits.All); err == nil && !p.inSteps && (p.dryRun || 100*edits.Cost().Rows > before.Count()) { // Trying them reads the whole table.
 		var after *facts.Table
 		var risks []string

@@ -85,9 +85,69 @@ func TestARepeatOfALargePutUndoesNoNewerPlaceOrRetirement(t *testing.T) {
 	if wrong := d.differing(append([]client.LinePut{newer}, large[2:]...)); len(wrong) != 1 || wrong[0] != "line-2" || result.Unknown.Count != 1 {
 		t.Errorf("these lines differ: %v, and these were passed over: %v", wrong, result.Unknown)
 	}
-	_, err := d.Patch(state.WithFirstTry(d.now(), first), client.InventoryEdit{Put: []client.LinePut{{Line: "line-5", Port: new("older")}}}, state.Mark{})
-	if _, refused := errors.AsType[state.Refusal](err); !refused || len(d.differing(large[5:6])) > 0 {
-		t.Errorf("an edit that is older than the large one gave %v", err)
+}
+
+// The newer edit is too large to name each line's parts.
+func TestARepeatYieldsJustTheColumnsOfANewerLargePut(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		rows              int
+		knownOnly, uneven bool
+	}{"one command": {rows: 30_000}, "known only": {rows: 30_000, knownOnly: true}, "in steps": {rows: stepLines}, "uneven": {rows: stepLines, uneven: true}} {
+		large := make([]client.LinePut, c.rows)
+		for i := range large {
+			large[i] = client.LinePut{Line: fmt.Sprint("line-", i), Labels: map[string]string{"tier": "newer"}}
+		}
+		if c.uneven {
+			large[0].Labels = map[string]string{"duct": "newer"}
+		}
+		d := meddledDesk(t, func(*desk, int) error { return nil })
+		first, line, leaving := d.store.Position(), large[c.rows-1].Line, large[c.rows-2]
+		repeat := func(edit client.InventoryEdit) error {
+			_, err := d.Patch(state.WithFirstTry(d.now(), first), edit, state.Mark{})
+			return err
+		}
+		must.Do(d.putAt(d.now(), client.LinePut{Line: "line-0"}))
+		must.Get(d.Patch(d.now(), client.InventoryEdit{Put: large, KnownOnly: c.knownOnly}, state.Mark{}))
+		must.Do(repeat(client.InventoryEdit{Put: []client.LinePut{{Line: line, Port: new("older"), Labels: map[string]string{"cable": "older"}}}}))
+		err := repeat(client.InventoryEdit{Put: []client.LinePut{{Line: line, Labels: map[string]string{"tier": "older"}}}})
+		if _, refused := errors.AsType[state.Refusal](err); refused != c.uneven {
+			t.Errorf("%s: an older put of the same label gave %v", name, err)
+		}
+		if len(d.differing([]client.LinePut{{Line: line, Port: new("older"), Labels: map[string]string{"cable": "older", "tier": "newer"}}})) > 0 {
+			t.Errorf("%s: the line lacks a part of some edit", name)
+		}
+		must.Do(repeat(client.InventoryEdit{Retire: []string{leaving.Line}}))
+		if retired := len(d.differing([]client.LinePut{leaving})) > 0; retired != c.knownOnly {
+			t.Errorf("%s: after an older retirement, the line is retired: %v", name, retired)
+		}
+	}
+}
+
+// The first edit yields to the second. The third began after that was confirmed, and is sent again once the first has been.
+func TestARepeatClaimsNothingThatItHasLeftToANewerEdit(t *testing.T) {
+	t.Parallel()
+	put := func(value string) client.InventoryEdit {
+		return client.InventoryEdit{Put: []client.LinePut{{Line: "line-0", Address: new("192.0.2." + value), PingLimit: new(float64(len(value))), Labels: map[string]string{"cable": value}}}}
+	}
+	retire := client.InventoryEdit{Retire: []string{"line-0"}}
+	for name, edits := range map[string][3]client.InventoryEdit{"puts": {put("1"), put("22"), put("133")}, "retirements": {retire, put("22"), retire}} {
+		d, inTurn := newDesk(t, 14, 7), newDesk(t, 14, 7)
+		d.cluster = guardedDesk{d}
+		begin := func() state.Position {
+			defer func() { must.Do(d.putAt(d.now(), client.LinePut{Line: "line-9"})) }()
+			return d.store.Position()
+		}
+		first := begin()
+		must.Get(d.Patch(d.now(), edits[1], state.Mark{}))
+		third := begin()
+		must.Get(d.Patch(state.WithFirstTry(d.now(), first), edits[0], state.Mark{}))
+		must.Get(d.Patch(state.WithFirstTry(d.now(), third), edits[2], state.Mark{}))
+		must.Get(inTurn.Patch(t.Context(), edits[2], state.Mark{}))
+		if got, want := placesAndFacts(d.store.Head()), placesAndFacts(inTurn.store.Head()); !maps.Equal(got, want) {
+			t.Errorf("%s:\n got %v\nwant %v", name, got, want)
+		}
 	}
 }
 

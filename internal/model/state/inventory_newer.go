@@ -1,166 +1,151 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 // A repeat takes effect as if it had come before the newer edits (inventory_order.go). The guard can take facts out of it as it is applied.
-// But a rewiring, a retirement or a return is a whole epoch by then. So the planner takes those out of its rows first.
-
-// The parts of a line that an edit's keys can name, besides its labels. No label's name has a control character.
-const (
-	regionPart, nodePart, portPart = "\x01region", "\x01node", "\x01port"
-	// listedPart says that the edit would have added the line, had it been absent. retiredPart says that it retired it.
-	listedPart, retiredPart = "\x01listed", "\x01retired"
-)
-
-// placePart is a level of a row's place, which is nil unless the row sets it.
-type placePart struct {
-	name  string
-	value **string
-}
-
-func placeParts(row *topology.Row) [3]placePart {
-	return [...]placePart{{regionPart, &row.Region}, {nodePart, &row.Node}, {portPart, &row.Port}}
-}
-
-// AddPut returns the keys with those of a put. adds says that it may add its line.
-func (k LineKeys) AddPut(row topology.Row, claim LineClaim, adds bool) LineKeys {
-	k = k.Add(row.Line, claim)
-	if k.long() {
-		return k
-	}
-	for _, label := range row.Labels {
-		k = k.addPart(row.Line, label.Name)
-	}
-	for _, part := range placeParts(&row) {
-		if *part.value != nil {
-			k = k.addPart(row.Line, part.name)
-		}
-	}
-	if adds {
-		k = k.addPart(row.Line, listedPart)
-	}
-	return k
-}
-
-// AddRetirement returns the keys with those of a retirement.
-func (k LineKeys) AddRetirement(line string) LineKeys {
-	k = k.Add(line, Carrying(0))
-	if k.long() {
-		return k
-	}
-	return k.addPart(line, retiredPart)
-}
-
-// long reports whether to name no more parts, since they would make a large put several times larger.
-func (k LineKeys) long() bool { return len(k) > 256<<10 }
-
-func (k LineKeys) addPart(line, part string) LineKeys { return k.Add(partKey(line, part), LineClaim{}) }
-
-func partKey(line, part string) string { return line + "\x00" + part }
+// But a rewiring, a retirement or a return is a whole epoch by then, and its keys would claim what it has left to others.
+// So the planner first takes out of its rows all that the newer edits so far have set.
 
 // Newer is what the edits that a repeat must go before have set. The zero value has none.
-// Each entry is the hash of a line or a part, with newerFlags in its last byte, and they ascend.
-type Newer []uint64
+type Newer struct {
+	// keys has those of their lines and parts, ascending. A line has one for each edit.
+	keys  []uint64
+	large []largeNewer
+}
 
-type newerFlags byte
+// largeNewer is an edit that names its columns, and not the parts of some lines.
+type largeNewer struct {
+	lines   Claims
+	columns []lineHash
+}
 
-const (
-	// partSet marks a part that was set.
-	partSet newerFlags = 1 << iota
-	// cameOrWent marks a line that was added, retired or brought back.
-	cameOrWent
-	// These mark a line whose place or labels were set by an edit that was too large to name which.
-	somePlace, someLabel newerFlags = 4, 8
-)
+func (l largeNewer) has(column string) bool {
+	return slices.Contains(l.columns, hashLine(column)&columnBits)
+}
 
 // NewerThanFirstTry returns nothing unless ctx is that of a repeat.
 func (s *Store) NewerThanFirstTry(ctx context.Context) (Newer, error) {
 	seen, placed := PositionFrom(ctx)
 	first := firstTryOf(ctx)
 	if !placed || first == nil {
-		return nil, nil
+		return Newer{}, nil
 	}
 	from := min(seen.Command, *first)
 	return view(s, func(r raftlog.Reader) (newer Newer, unread error) {
 		err := r.Items(streamEdited, from+1, math.MaxUint64, false, func(_ uint64, edit []byte) bool {
 			if binary.BigEndian.Uint64(edit) > from {
-				unread = eachStoredLine(r, edit[8:], newer.add)
+				unread = newer.add(r, edit[8:])
 			}
 			return unread == nil
 		})
-		if err != nil {
-			return nil, err
-		}
-		slices.Sort(newer)
-		return newer, unread
+		slices.Sort(newer.keys)
+		return newer, cmp.Or(err, unread)
 	})
 }
 
-func (n *Newer) add(line keyedLine) bool {
-	var flags newerFlags
-	if line.Firm == AllAspects {
-		flags |= cameOrWent
-	}
-	if len(line.parts) == 0 && line.Sets&PlaceAspect != 0 {
-		flags |= somePlace
-	}
-	if len(line.parts) == 0 && line.Sets&LabelsAspect != 0 {
-		flags |= someLabel
-	}
-	if flags != 0 {
-		*n = append(*n, uint64(line.hash)<<8|uint64(flags))
-	}
-	for key := range slices.Chunk(line.parts, lineKeySize) {
-		*n = append(*n, uint64(key.first())<<8|uint64(partSet))
-	}
-	return true
-}
-
-func (n Newer) has(key string, wanted newerFlags) bool {
-	if len(n) == 0 {
-		return false
-	}
-	hash := hashLine(key)
-	for at, _ := slices.BinarySearch(n, uint64(hash)<<8); at < len(n) && lineHash(n[at]>>8) == hash; at++ {
-		if newerFlags(n[at])&wanted != 0 {
+func (n *Newer) add(r raftlog.Reader, stored LineKeys) error {
+	var large largeNewer
+	err := eachStoredLine(r, stored, func(line keyedLine) bool {
+		if line.LineClaim == columnClaim {
+			large.columns = append(large.columns, line.hash&columnBits)
 			return true
 		}
+		n.keys = append(n.keys, line.key(line.hash))
+		if len(line.parts) == 0 {
+			large.lines = append(large.lines, line.key(line.hash))
+		}
+		for key := range slices.Chunk(line.parts, lineKeySize) {
+			n.keys = append(n.keys, LineClaim{}.key(key.first()))
+		}
+		return true
+	})
+	if len(large.columns) > 0 {
+		slices.Sort(large.lines)
+		n.large = append(n.large, large)
 	}
-	return false
+	return err
 }
 
-func (n Newer) set(line, part string) bool { return len(n) > 0 && n.has(partKey(line, part), partSet) }
+// claim returns what the newer edits together ask of a line or a part, and whether any names it.
+func (n Newer) claim(key string) (all LineClaim, named bool) {
+	if len(n.keys) == 0 {
+		return all, false
+	}
+	hash := hashLine(key)
+	for at, _ := slices.BinarySearch(n.keys, uint64(hash)<<8); at < len(n.keys) && lineHash(n.keys[at]>>8) == hash; at++ {
+		one := claimIn(byte(n.keys[at]))
+		all, named = LineClaim{Sets: all.Sets | one.Sets, Firm: all.Firm | one.Firm}, true
+	}
+	return all, named
+}
 
-// Retired takes a line that is absent now, and reports whether a newer edit made it so.
-func (n Newer) Retired(line string) bool { return n.has(line, cameOrWent) }
+// set reports whether a newer edit has surely set a part of a line, or perhaps has.
+func (n Newer) set(line, part string) (surely, perhaps bool) {
+	_, surely = n.claim(partKey(line, part))
+	for _, large := range n.large {
+		if large.lines.of(hashLine(line)) != (LineClaim{}) && large.has(part) {
+			even := part == listedPart || !large.has(unevenColumn)
+			surely, perhaps = surely || even, true
+		}
+	}
+	return surely, perhaps
+}
+
+// CameOrWent reports whether a newer edit has added a line, retired it or brought it back.
+func (n Newer) CameOrWent(line string) bool {
+	claim, _ := n.claim(line)
+	return claim.Firm == AllAspects
+}
 
 // Listed takes a line that is present now, and reports whether a newer edit would have brought it back after a retirement.
 func (n Newer) Listed(line string) bool {
-	return n.has(line, cameOrWent|somePlace|someLabel) || n.set(line, listedPart)
+	listed, _ := n.set(line, listedPart)
+	return listed || n.CameOrWent(line)
 }
 
-// TrimPlace takes out of a row the levels of its place that newer edits have set.
-func (n Newer) TrimPlace(row *topology.Row) {
+// Trim takes out of a row what newer edits have set. It returns the aspects that are left, and of which they may have set a part.
+func (n Newer) Trim(row *topology.Row) (doubtful Aspects) {
+	claim, named := n.claim(row.Line)
+	if !named {
+		return 0
+	}
+	if claim.Sets&AddressAspect != 0 {
+		row.Address, row.Since = nil, 0
+	}
+	if claim.Sets&PingLimitAspect != 0 {
+		row.PingLimit = nil
+	}
+	yields := func(part string, aspect Aspects) bool {
+		surely, perhaps := n.set(row.Line, part)
+		if perhaps && !surely {
+			doubtful |= aspect
+		}
+		return surely
+	}
 	for _, part := range placeParts(row) {
-		if *part.value != nil && n.set(row.Line, part.name) {
+		if *part.value != nil && yields(part.name, PlaceAspect) {
 			*part.value = nil
 		}
 	}
+	row.Labels = slices.DeleteFunc(slices.Clone(row.Labels), func(l facts.Label) bool { return yields(l.Name, LabelsAspect) })
+	if len(row.Labels) == 0 {
+		row.Labels = nil
+	}
+	return doubtful
 }
 
-// Permits refuses to change some aspects of a line, if a newer edit has set them and it cannot be told in which parts.
-func (n Newer) Permits(line string, changed Aspects) error {
-	if changed&PlaceAspect != 0 && n.has(line, somePlace) || changed&LabelsAspect != 0 && n.has(line, someLabel) {
-		return Refusal(fmt.Sprintf("a newer large edit has set the place or labels of line %.200q, which this one would undo. Nothing was changed", line))
-	}
-	return nil
+// MayUndo is the refusal of a repeat that would change a doubtful aspect of a line.
+func MayUndo(line string) error {
+	return Refusal(fmt.Sprintf("a newer large edit may have set the same labels or place of line %.200q: send this one afresh if it is to replace that", line))
 }

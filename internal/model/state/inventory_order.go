@@ -77,8 +77,10 @@ func (k LineKeys) Len() int { return len(k) / lineKeySize }
 
 // Add returns the keys with one more.
 func (k LineKeys) Add(name string, claim LineClaim) LineKeys {
-	return binary.LittleEndian.AppendUint64(k, uint64(hashLine(name))<<8|uint64(claim.Firm<<4|claim.Sets))
+	return binary.LittleEndian.AppendUint64(k, claim.key(hashLine(name)))
 }
+
+func (c LineClaim) key(hash lineHash) uint64 { return uint64(hash)<<8 | uint64(c.Firm<<4|c.Sets) }
 
 // A keyedLine is one line of LineKeys.
 type keyedLine struct {
