@@ -86,6 +86,7 @@ type receiver struct {
 	failures float64 // see settle.go
 	reach    map[labels]reach
 	config   string // as it last stated it
+	offset   int    // of its start, from UTC
 	routes   *routes.Tree
 	migrated bool
 	// looked is the last bulletin whose pages have been sent, or are being.
@@ -216,9 +217,9 @@ func (r *receiver) identify(ctx context.Context) string {
 	if r.note(ctx, "reading its start", err); status.Uptime == "" {
 		return r.unnamed
 	}
-	if config := status.Config.Original; config != r.config {
-		r.config = config
-		r.routes, err = routes.Parse(config)
+	if config, offset := status.Config.Original, routes.UTCOffset(status.Uptime); config != r.config || offset != r.offset {
+		r.config, r.offset = config, offset
+		r.routes, err = routes.Parse(config, status.Uptime)
 		r.note(ctx, "reading its routes", err)
 	}
 	if status.Uptime == r.started {

@@ -27,9 +27,12 @@ func (i interval) has(at time.Time) bool {
 	within := func(spans []span, n int) bool {
 		return spans == nil || slices.ContainsFunc(spans, func(s span) bool { return s.has(n, days) })
 	}
+	withinCycle := func(spans []span, n int) bool {
+		return within(spans, n) || slices.ContainsFunc(spans, func(s span) bool { return s.wrapsOver(n) })
+	}
 	inHours := i.Times == nil || slices.ContainsFunc(i.Times, func(h hours) bool { return h.From <= clock && clock < h.To })
-	inDays := within(i.Weekdays, int(at.Weekday())) && within(i.Days, at.Day())
-	return inHours && inDays && within(i.Months, int(at.Month())) && within(i.Years, at.Year())
+	inDays := withinCycle(i.Weekdays, int(at.Weekday())) && within(i.Days, at.Day())
+	return inHours && inDays && withinCycle(i.Months, int(at.Month())) && within(i.Years, at.Year())
 }
 
 // hours are written as 09:30, and so sort as text.
@@ -51,6 +54,9 @@ func (s span) has(n, days int) bool {
 	}
 	return forward(s.first) <= n && n <= forward(s.last)
 }
+
+// wrapsOver reports whether it runs past the end of a week or year, as "saturday:sunday" and "11:2" do, and has a day or month.
+func (s span) wrapsOver(n int) bool { return s.first > s.last && (n >= s.first || n <= s.last) }
 
 func (s *span) UnmarshalText(text []byte) error {
 	from, to, _ := strings.Cut(string(text), ":")
@@ -78,4 +84,21 @@ type zone struct{ *time.Location }
 func (z *zone) UnmarshalText(text []byte) (err error) {
 	z.Location, err = time.LoadLocation(string(text))
 	return err
+}
+
+// zoneOf guesses what "Local" means to an Alertmanager, which shows only its offset from UTC when it started.
+// If this machine had the same offset then, they are taken to share a zone, and so its summer time.
+func zoneOf(started string) *time.Location {
+	at, err := time.Parse(time.RFC3339, started)
+	if _, ours := at.Local().Zone(); err != nil || ours == UTCOffset(started) {
+		return time.Local
+	}
+	return time.FixedZone("", UTCOffset(started))
+}
+
+// UTCOffset returns the seconds by which an Alertmanager's start was ahead of UTC, or 0. If that changes, its config must be parsed again.
+func UTCOffset(started string) int {
+	at, _ := time.Parse(time.RFC3339, started)
+	_, offset := at.Zone()
+	return offset
 }

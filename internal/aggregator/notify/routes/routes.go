@@ -37,8 +37,8 @@ type route struct {
 	Routes   []*route
 }
 
-// Parse takes a config as Alertmanager's status gives it, in which every value has one spelling.
-func Parse(config string) (*Tree, error) {
+// Parse takes a config and the time of Alertmanager's start as its status gives them, in which every value has one spelling.
+func Parse(config, started string) (*Tree, error) {
 	type named struct {
 		Name      string
 		Intervals []interval `yaml:"time_intervals"`
@@ -55,6 +55,11 @@ func Parse(config string) (*Tree, error) {
 	t := &Tree{root: top.Route, hours: map[string][]interval{}, takesEnds: takersOfEnds(top.Receivers)}
 	t.root.inherit(&defaults)
 	for _, n := range slices.Concat(top.Current, top.Former) {
+		for i, hours := range n.Intervals {
+			if hours.Location.Location == time.Local {
+				n.Intervals[i].Location.Location = zoneOf(started)
+			}
+		}
 		t.hours[n.Name] = n.Intervals
 	}
 	return t, nil

@@ -1,10 +1,12 @@
 package routes_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/notify/routes"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -41,7 +43,7 @@ time_intervals:
 `
 
 func TestAnAlertIsMutedWhileAllItsRoutesAre(t *testing.T) {
-	tree := must.Get(routes.Parse(config))
+	tree := must.Get(routes.Parse(config, ""))
 	const night = "2027-01-11 21:00:00" // on a Monday, and 22:00 in Berlin
 	for _, test := range []struct {
 		label, value, at string
@@ -79,7 +81,7 @@ func TestAConfigThatCannotBeReadMutesNothing(t *testing.T) {
 		hours + `route: {routes: [{matchers: ['a=~"("']}]}`: true, hours + "route: {routes: [{matchers: [a]}]}": true,
 		"time_intervals: [{time_intervals: [{location: Nowhere}]}]": true, "time_intervals: [{time_intervals: [{years: [soon]}]}]": true,
 	} {
-		tree, err := routes.Parse(text)
+		tree, err := routes.Parse(text, "")
 		if muted, _ := tree.Muted(nil, time.Now()); muted || (err != nil) != fails {
 			t.Errorf("%q: muted %t, %v", text, muted, err)
 		}
@@ -97,7 +99,7 @@ receivers:
 - {name: pager, pagerduty_configs: [{send_resolved: true}]}
 - {name: mail, email_configs: [{send_resolved: false}]}
 time_intervals: [{name: sundays, time_intervals: [{weekdays: [sunday]}]}]
-`))
+`, ""))
 	page, saturday := map[string]string{"severity": "critical"}, time.Date(2027, 1, 9, 23, 58, 0, 0, time.UTC)
 	got := [...]routes.Set{
 		tree.Hearing(page, saturday), tree.Hearing(page, saturday.Add(time.Hour)), tree.Hearing(nil, saturday),
@@ -106,4 +108,52 @@ time_intervals: [{name: sundays, time_intervals: [{weekdays: [sunday]}]}]
 	if want := [...]routes.Set{0b10, 0, 0, 0b10, 0}; got != want {
 		t.Errorf("got %b, want %b", got, want)
 	}
+}
+
+func muting(interval, started string) *routes.Tree {
+	const config = "route: {mute_time_intervals: [a]}\ntime_intervals: [{name: a, time_intervals: [{%s}]}]"
+	return must.Get(routes.Parse(fmt.Sprintf(config, interval), started))
+}
+
+func TestAnyRangeOfWeekdaysOrMonthsRunsOnFromItsFirstToItsLast(t *testing.T) {
+	sunday := time.Date(2027, 1, 10, 12, 0, 0, 0, time.UTC)
+	for key, cycle := range map[string]struct {
+		length int
+		name   func(n int) string
+		at     func(n int) time.Time
+	}{
+		"weekdays": {7, func(n int) string { return time.Weekday(n).String() }, func(n int) time.Time { return sunday.AddDate(0, 0, n) }},
+		"months":   {12, func(n int) string { return fmt.Sprint(n + 1) }, func(n int) time.Time { return sunday.AddDate(0, n, 0) }},
+	} {
+		for first := range cycle.length {
+			for more := range cycle.length {
+				interval := fmt.Sprintf("%s: ['%s:%s']", key, cycle.name(first), cycle.name((first+more)%cycle.length))
+				tree := muting(interval, "")
+				for later := range cycle.length {
+					if muted, _ := tree.Muted(nil, cycle.at(first+later)); muted != (later <= more) {
+						t.Errorf("with %s, muted is %t at %v", interval, muted, cycle.at(first+later))
+					}
+				}
+			}
+		}
+	}
+}
+
+const localNights = `location: Local, times: [{start_time: "22:00", end_time: "23:00"}]`
+
+func TestLocalHoursAreThoseOfAlertmanagersMachine(t *testing.T) {
+	for _, offset := range []string{"Z", "+09:00", "-03:30"} {
+		tree := muting(localNights, "2027-01-10T08:00:00.000"+offset)
+		for clock, want := range map[string]bool{"21:59": false, "22:00": true, "22:59": true, "23:00": false} {
+			if muted, _ := tree.Muted(nil, must.Get(time.Parse(time.RFC3339, "2027-01-11T"+clock+":00"+offset))); muted != want {
+				t.Errorf("at %s%s, muted is %t", clock, offset, muted)
+			}
+		}
+	}
+}
+
+// Alertmanager is in Pacific/Chatham, and started in that zone's summer.
+func TestKnownIssueLocalHoursInAnotherZoneMissAChangeOfSummerTime(t *testing.T) {
+	muted, _ := muting(localNights, "2027-01-10T08:00:00.000+13:45").Muted(nil, must.Get(time.Parse(time.RFC3339, "2027-07-11T22:30:00+12:45")))
+	knownbug.Shows(t, !muted, "at half past ten on a winter's night, muted is %t", muted)
 }
