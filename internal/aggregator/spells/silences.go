@@ -84,7 +84,7 @@ func (l Ledger) silences(ctx context.Context, head *state.Head, q Query) (*silen
 	// No time counts from before the oldest window, since some silences of that time are gone.
 	all.period.from = max(all.period.from, head.Schedule.Start(head.Oldest).UnixMilli())
 	farthest := head.Schedule.End(head.Last).AddDate(0, 0, farthestDays).UnixMilli()
-	names, labels := head.Current.Inventory, head.Facts.Scanning()
+	names, labels := head.Current.Inventory, lineLabels{head.Newest().Inventory, head.Facts.Scanning()}
 	err := l.Store.EachSilenceDuring(q.From, q.To, func(s incident.Silence) error {
 		t := all.timingOf(s)
 		switch {
@@ -112,7 +112,7 @@ func (all *silences) timingOf(s incident.Silence) *timing {
 	return &timing{from: s.From, until: s.Until, every: s.Every, within: within}
 }
 
-func (all *silences) add(s incident.Silence, t *timing, names *topology.Inventory, labels *facts.Table) {
+func (all *silences) add(s incident.Silence, t *timing, names *topology.Inventory, labels lineLabels) {
 	place, group := incident.Place{Region: s.Place.Region, Node: s.Place.Node, Port: s.Place.Port}, all.whole
 	switch {
 	case s.Place.Line != "" || s.Listed.Len() > 0:
@@ -145,7 +145,7 @@ func (all *silences) groupOf(label facts.Label) byPlace {
 }
 
 // namedLines yields the lines that a silence picks, from among those that it names or lists.
-func namedLines(s incident.Silence, names *topology.Inventory, labels *facts.Table) func(yield func(uint32) bool) {
+func namedLines(s incident.Silence, names *topology.Inventory, labels lineLabels) func(yield func(uint32) bool) {
 	return func(yield func(uint32) bool) {
 		candidates := s.Listed.All
 		if s.Place.Line != "" {
@@ -158,20 +158,37 @@ func namedLines(s incident.Silence, names *topology.Inventory, labels *facts.Tab
 			}))
 		}
 		for id := range candidates {
-			labelled := s.Label.Name == "" || strings.EqualFold(labels.Label(id, s.Label.Name), s.Label.Value)
-			if int(id) < names.Len() && labelled && !yield(id) {
+			if int(id) >= names.Len() {
+				continue
+			}
+			labelled := s.Label.Name == "" || strings.EqualFold(labels.of(id, s.Label.Name), s.Label.Value)
+			if labelled && !yield(id) {
 				return
 			}
 		}
 	}
 }
 
+// lineLabels goes by the newest inventory, since facts change at once, before an edit is in force.
+type lineLabels struct {
+	newest *topology.Inventory
+	table  *facts.Table
+}
+
+// of returns a line's present label, or the one that it was retired with. A line that has returned has it under its newest id.
+func (l lineLabels) of(id uint32, name string) string {
+	if !l.newest.Active(id) {
+		id, _ = l.newest.Lookup(l.newest.Name(id))
+	}
+	return l.table.LastLabel(id, name)
+}
+
 // pickByLabel finds the lines of all the groups of one label's name, in one pass.
-func (all *silences) pickByLabel(name string, groups map[string]uint32, names *topology.Inventory, labels *facts.Table) {
+func (all *silences) pickByLabel(name string, groups map[string]uint32, names *topology.Inventory, labels lineLabels) {
 	lines := map[uint32][]uint32{}
 	var folded []byte
 	for id := range uint32(names.Len()) {
-		folded = incident.FoldCase(folded[:0], labels.Label(id, name))
+		folded = incident.FoldCase(folded[:0], labels.of(id, name))
 		if group, found := groups[string(folded)]; found {
 			lines[group] = append(lines[group], id)
 		}

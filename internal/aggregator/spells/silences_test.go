@@ -10,8 +10,10 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -51,6 +53,56 @@ func TestReportsCountSilencesByListAndLabelAsSilencesOfEachLine(t *testing.T) {
 		}
 		s.checkAll()
 		s.check(s.anyQuery())
+	}
+}
+
+// retireOrReturn does so to one of the first lines, and keeps its labels as an edit of the inventory does.
+func (s *story) retireOrReturn(among int) {
+	head, latest := s.Head(), s.Head().Newest()
+	name, editor := latest.Inventory.Name(uint32(s.IntN(among))), topology.NewEditor(latest.Inventory)
+	id, _ := latest.Inventory.Lookup(name)
+	edit := facts.Retiring(id)
+	if latest.Inventory.Active(id) {
+		_, _, _ = editor.Retire(name) // It is active.
+	} else {
+		must.Get(editor.Add(name, topology.Place{Node: "a"}))
+		edit = facts.Edit{Line: uint32(latest.Inventory.Len()), Returns: &id}
+	}
+	edited := must.Get(latest.Edited(editor.Build(), head.NextNumber(), head.FirstEditable(), placement.Change{}))
+	s.Must(s.t, must.Get(state.NewChangeEpoch(head, state.Plan{Edited: edited, Facts: facts.EncodeEdits([]facts.Edit{edit})})))
+}
+
+func (s *story) silencedTime(q Query) (ms int64) {
+	report := must.Get(ledger(s.Replica).Count(s.t.Context(), q))
+	for i := range report.Len() {
+		_, times := report.Row(i)
+		ms += times.Silenced
+	}
+	return ms
+}
+
+func TestRetiringALineOrPuttingItBackChangesNoReportOfThePast(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		s := newStory(t, seed)
+		for _, id := range s.Head().Current.Inventory.ActiveIDs() {
+			s.Must(t, statetest.Amend(id, facts.Patch{Labels: []facts.Label{{Name: "model", Value: s.pick("a", "b")}}}))
+		}
+		for range 10 {
+			s.decide()
+			s.plannedSilence()
+		}
+		past := Query{From: schedule.Start(first), To: schedule.End(s.Head().Last), By: ByRegion}
+		want := s.silencedTime(past)
+		for range 30 {
+			s.retireOrReturn(6)
+			pending := s.silencedTime(past)
+			s.decide()
+			s.decide()
+			if got := s.silencedTime(past); got != want || pending != want {
+				t.Fatalf("seed %d: %d ms were silenced, and %d are after an edit, and %d once it is in force", seed, want, pending, got)
+			}
+		}
 	}
 }
 

@@ -211,14 +211,33 @@ func parseAlertLabels(columns []string) (names []string, _ error) {
 	return names, nil
 }
 
-// UnknownLabels returns those that the rules name, and no line has.
+// UnknownLabels returns those that the rules name, and no line has. One that lines have only with other values is given as NAME=VALUE.
 func (r Rules) UnknownLabels(labels *facts.Table) []string {
 	names := slices.Clone(r.AlertLabels)
 	for _, rule := range r.Page {
 		names = append(names, rule.name())
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(labels.LabelNames(), name) })
+	for _, label := range r.unmetLabels(labels) {
+		names = append(names, label.Name+"="+label.Value)
+	}
 	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// unmetLabels returns the rules' labels whose names some lines have, but none with that value. It reads the table once at most.
+func (r Rules) unmetLabels(labels *facts.Table) (unmet []facts.Label) {
+	for _, rule := range r.Page {
+		if slices.Contains(labels.LabelNames(), rule.Label.Name) {
+			unmet = append(unmet, rule.Label)
+		}
+	}
+	for had := range labels.EveryLabel {
+		unmet = slices.DeleteFunc(unmet, func(l facts.Label) bool { return l.Name == had.Name && strings.EqualFold(l.Value, had.Value) })
+		if len(unmet) == 0 {
+			break
+		}
+	}
+	return unmet
 }
 
 func (r PageRule) name() string { return r.By + r.Label.Name }
