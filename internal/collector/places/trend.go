@@ -21,7 +21,7 @@ const (
 	// Meanwhile it must keep this share of the threshold, since the drift goes on.
 	lastingShare = 2.0 / 3
 
-	// A fall is repaired once its level has been back within repairedShare of it for repairPolls more.
+	// A fall is repaired once its level has been back within repairedShare of it, and within leastFall, for repairPolls more.
 	repairedShare, repairPolls = 1.0 / 3, 0.9
 	// A level that has stood for longestFall is the new normal. One that has risen is not until after riseSettles.
 	longestFall, riseSettles = 7 * 24 * time.Hour, time.Hour
@@ -71,6 +71,9 @@ func (t *trend) threshold() float64 {
 	return max(leastStep, stepSizes*math.Sqrt(t.square*(1+30/t.polls)))
 }
 
+// leastFall is the least that must be left of a step for it to count. A repair that leaves more has not ended the fall.
+func (t *trend) leastFall() float64 { return lastingShare * t.threshold() }
+
 // test takes in a pool's fresh readings.
 func (g *Gauges) test(m *gauge, pool int, window int64) {
 	t, lines := &m.trends[pool], g.pools[pool].Lines
@@ -108,7 +111,7 @@ func (t *trend) lasts(change, polls float64) bool {
 	now := steady
 	if math.Abs(change) >= t.threshold() {
 		now = step(math.Copysign(1, change))
-	} else if t.step != steady && float64(t.step)*change >= lastingShare*t.threshold() {
+	} else if t.step != steady && float64(t.step)*change >= t.leastFall() {
 		now = t.step
 	}
 	switch now {
@@ -127,13 +130,13 @@ func (t *trend) lasts(change, polls float64) bool {
 // takeStep begins, deepens or ends a fall.
 func (t *trend) takeStep(m *gauge, lines []int, change float64, window int64) {
 	switch f := &t.fall; {
-	case f.size > 0 && change <= -f.size/2:
+	case f.size > 0 && f.size+change < t.leastFall():
 		*f, t.cleared = fall{}, window
 	case f.size > 0:
 		f.size += change
 	case change < 0:
 		t.rise, t.riseWindow, t.cleared = t.rise-change, window, window
-	case change-t.rise < lastingShare*t.threshold():
+	case change-t.rise < t.leastFall():
 		t.rise = max(t.rise-change, 0)
 	default:
 		*f, t.rise = fall{size: change, window: window, backPolls: -1}, 0
@@ -170,7 +173,7 @@ func (g *Gauges) repaired(m *gauge, pool int, window int64, polls float64) bool 
 	}
 	f.now = f.was + m.worse*left*m.tolerance(f.was)
 	switch {
-	case left > repairedShare*f.size:
+	case left > min(repairedShare*f.size, m.trends[pool].leastFall()):
 		f.backPolls = -1
 	case f.backPolls < 0:
 		f.backPolls = 0
