@@ -36,6 +36,9 @@ var accessDevices = []struct {
 	{"dsl", "dsl1/1", 1, 2, []string{
 		"1.3.6.1.2.1.2.2.1.8.1001", ifName + ".1001 octet_str dsl1/1", "1.3.6.1.2.1.10.94.1.1.2.1.4.1001 integer 90", "1.3.6.1.2.1.10.94.1.1.3.1.4.1001 integer 120",
 		"1.3.6.1.2.1.10.251.1.1.2.1.2.1001.2 uinteger 210", "1.3.6.1.2.1.10.251.1.1.2.1.4.1001.2 integer 120",
+		// These are no lines. Two have no name, and two share one.
+		"1.3.6.1.2.1.2.2.1.8.1 integer 1", "1.3.6.1.2.1.2.2.1.8.2 integer 2",
+		"1.3.6.1.2.1.2.2.1.8.3 integer 1", "1.3.6.1.2.1.2.2.1.8.4 integer 2", ifName + ".3 octet_str uplink", ifName + ".4 octet_str uplink",
 	}, "ifOperStatus adslAtucCurrSnrMgn adslAturCurrSnrMgn xdsl2LineBandStatusLnAtten xdsl2LineBandStatusSnrMargin"},
 }
 

@@ -11,8 +11,8 @@ gpon_huawei_states:
       <<: &onu
         type: gauge
         indexes: [{labelname: ifIndex, type: gauge}, {labelname: onu, type: gauge}]
-        # The second lookup drops the port's number, which a new card can change.
-        lookups: &port [{labels: [ifIndex], labelname: ifName, oid: *ifName, type: DisplayString}, {labels: [], labelname: ifIndex}]
+        # The ifIndex stays until relay-feed.yml drops it. Without it, two interfaces with one name, or none, would fail the whole walk.
+        lookups: &port [{labels: [ifIndex], labelname: ifName, oid: *ifName, type: DisplayString}]
     - {name: hwGponDeviceOntControlLastDownCause, oid: 1.3.6.1.4.1.2011.6.128.1.1.2.46.1.24, <<: *onu}
 
 gpon_huawei_levels:
