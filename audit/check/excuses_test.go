@@ -321,3 +321,16 @@ func TestASlowLeaderExcusesNoDeferredList(t *testing.T) {
 		"the leader's disk": {faults: []string{"1105 1150 stalling-disk slow 0 leader"}},
 	})
 }
+
+func TestABlindLineIsCountedIfMembersWithoutDataExcuseIt(t *testing.T) {
+	r := tellOfVictim(t, func(t *told) { t.blind, t.degraded = []string{"off", "ok"}, 2 })
+	simulated(true, 1, 2)(r)
+	reportsOf(func(r *record.Report) { r.Lines, r.P, r.NoData = nil, nil, []uint32{2} }, "c")(r)
+	if !Check(r, 100*time.Millisecond).Broke(NotBlinded) {
+		t.Error("one member without data excuses it")
+	}
+	reportsOf(func(r *record.Report) { r.Lines, r.P = []uint32{0, 2}, []float64{1e-12, 1e-9} }, "a")(r)
+	if result := Check(r, 100*time.Millisecond); result.Broke(NotBlinded) || result.Excused[Withheld] != 1 {
+		t.Errorf("beside a weak p-value, it has the excuses %v, and %v", result.Excused, result.Violations)
+	}
+}

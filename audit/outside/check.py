@@ -247,9 +247,10 @@ class Checker(AnnexChecker, FailureChecker):
             self.expect(sum(shares) <= 0.05 * len(shares), "B3 false alerts")
         gone = {int(r["path"].split("/")[1]) for r in self.events["read"] if r["final"] and r["code"] == 410}
         histories = self.histories()
+        lasting = {w: self.states(w, lasting=True) for w in states.keys() - gone if self.kept(w)}
         for line, told in histories.items():
-            for w in (w for w in states.keys() - gone if self.kept(w)):
-                self.expect(states[w].get(line) == (None if line in unwatched[w] else told.get(w)), "A9 history", line, told.get(w), w)
+            for w in lasting:
+                self.expect(lasting[w].get(line) == (None if line in unwatched[w] else told.get(w)), "A9 history", line, told.get(w), w)
         for _, body in self.answers("report") if not self.o["retain"] else []:
             for row in (row for row in body["items"] if row["place"]["line"][-1] != "8"):
                 spent = Counter(histories[row["place"]["line"]].get(w) for w in self.windows)

@@ -46,8 +46,11 @@ class Record(Findings):
                         for s in self.events["stall"]]
         self.first: dict[tuple[int, str], Json] = {}
         self.addenda: dict[int, set[str]] = defaultdict(set)
-        for _, body in self.answers(r"windows/\d+/late/addendum"):
+        self.lasting_addenda: dict[int, set[str]] = defaultdict(set)  # Without what was read only between a backup and its restore.
+        for r, body in self.answers(r"windows/\d+/late/addendum"):
             self.addenda[body["window"]] |= alerting(body)
+            if not self.undone(r["ended"]):
+                self.lasting_addenda[body["window"]] |= alerting(body)
         self.last_404: dict[tuple[int, str], float] = defaultdict(float)
         lists = {e["lines"]: set(self.text[e["lines"]].split()) for e in self.events["report"] + self.events["fed"]}
         self.said: dict[tuple[str, int], set[str]] = {}  # The lines that every report or write on a window had.
@@ -78,8 +81,10 @@ class Record(Findings):
         at = self.close(window)
         return f"{window} " + str([f"{f['group']}:{f['how']} {f['t'] - at:.1f}..{f['end'] - at:.1f}" for f in self.near(window, 25, 25)])
 
-    def states(self, window: int) -> dict[str, str]:
-        alerts = alerting(self.get(window)) | alerting(self.get(window, "/late")) | self.addenda[window]
+    def states(self, window: int, lasting: bool = False) -> dict[str, str]:
+        """What readers were told of each line that is not healthy, or only as much of the addendum as no restore undid."""
+        added = (self.lasting_addenda if lasting else self.addenda)[window]
+        alerts = alerting(self.get(window)) | alerting(self.get(window, "/late")) | added
         off = self.get(window, "/off")["lines"] if (window, "/off") in self.first else []
         return dict.fromkeys(off, "off") | dict.fromkeys(self.get(window, "/blind")["lines"], "blind") | dict.fromkeys(alerts, "alert")
 

@@ -237,6 +237,8 @@ class Cluster:
             command += self.aggregator_flags
         if self.disks and not self.image(who).exists():
             self.replace_disk(who, None)
+        if who in self.mergers:  # It makes no such folder, but faults copy and replace everybody's.
+            (self.home(who) / "data").mkdir(exist_ok=True)
         with open(self.dir / f"{who}.log", "a") as log:
             self.procs[who] = SkewedProcess(command, self.skews.get(who, 0), self.space(who), log)
 
