@@ -256,7 +256,13 @@ func (o *downtime) weighCode(s *lineSigns, now int64) {
 
 // hasOutlived reports whether the line has been seen to come back since a failed sample. A crash can leave that as its series' last.
 func (o *downtime) hasOutlived(failedAt int64) bool {
-	return o != nil && o.calm() && failedAt < o.BackAt
+	if o == nil || failedAt >= o.BackAt {
+		return false
+	}
+	// One link can come back while another, or the probes, still fail.
+	stillFailing := o.DownAt == o.BackAt || o.DeadAt != 0 && o.DeadAt <= o.BackAt
+	stillStarting := o.Holes.open(unpowered) && o.Holes[len(o.Holes)-1].From < o.BackAt
+	return !stillFailing && !stillStarting
 }
 
 // calm reports whether nothing can change for the line without a sample.
