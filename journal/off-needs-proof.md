@@ -61,4 +61,4 @@ Lines with a cause can now rest between polls, and samples in a hole skip their 
 - A cause that is sent once waits for a sync.
 - A cut line's reasons name its link and probes, and no longer its light.
 - A collector that has just started needs three polls to know that a cause is polled.
-- If a real power cut reopens or joins an incident that has paged for hang-ups, that stays critical.
+- A real power cut that joins a live incident of hang-ups is part of its page.

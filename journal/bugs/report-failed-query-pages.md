@@ -12,4 +12,4 @@
 
 **Cost.** An interface that fails into `unknown` is blind, and no longer alerts.
 
-**Still open.** If an exporter sends one series for each word, the 0 under `up` still alerts beside a 1 under `unknown`.
+**Still open.** If an exporter sends one series for each word, the 0 under `up` still alerts beside a 1 under `unknown`: `TestKnownIssueAFailedQueryAlertsIfEachWordHasASeries`. Leaving that 0 out would hide a fault whose word the poller does not send.

@@ -8,6 +8,6 @@
 
 **Fix.** It is a `hangup`. Its line is still off, but collectors say so when they are asked. A power incident is critical once enough lines for a page, on ports where nothing else says power, have hung up or alert.
 
-**Test.** `TestManyLinesThatHangUpAtOncePageUnlessSomethingElseSaysPower`, and two rows of `TestAMinorityCannotMakeAFaultWaitForItsCause`.
+**Test.** `TestManyLinesThatHangUpAtOncePageUnlessSomethingElseSaysPower`, `TestAPowerCutDoesNotPageForTheHangUpsBeforeIt`, and two rows of `TestAMinorityCannotMakeAFaultWaitForItsCause`.
 
 **Cost.** The leader asks about up to 128 lines of each power incident as it grows, and once a minute. Modems that a carrier shuts down together now page, unless they are silenced. It takes most of a committee upgraded.

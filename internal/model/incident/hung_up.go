@@ -62,3 +62,6 @@ func onlyHungUp(lines lineset.Set, answers map[uint32]wire.Cause) (found bool) {
 	}
 	return found
 }
+
+// endedAsHangUps reports whether a power incident is over, and would page if it opened again, whatever the cause was then.
+func (c *tracked) endedAsHangUps() bool { return c.Cause == wire.HungUp && c.State == Resolved }

@@ -43,3 +43,13 @@ func TestManyLinesThatHangUpAtOncePageUnlessSomethingElseSaysPower(t *testing.T)
 		}
 	}
 }
+
+func TestAPowerCutDoesNotPageForTheHangUpsBeforeIt(t *testing.T) {
+	s, down := newScene(t, 10*node), seen{off: span(0, port)}
+	s.answer(wire.HungUp)
+	s.play(12, down)
+	s.play(60, seen{})
+	s.answer(wire.CauseAwaited)
+	s.play(12, down)
+	s.expect("power resolved critical port region-0/node-0/port-0 0", "power open warning port region-0/node-0/port-0 48")
+}

@@ -114,7 +114,7 @@ func (s side) housePowerCut(host *tracked, lines lineset.Set) {
 	first := lines.First()
 	if host == nil {
 		at := s.topology.widen(s.topology.holding(first), first, lines)
-		if host = s.find(at, func(c *tracked) bool { return s.admits(c) && c.Lines == 0 }); host == nil {
+		if host = s.find(at, func(c *tracked) bool { return s.admits(c) && c.Lines == 0 && !c.endedAsHangUps() }); host == nil {
 			host = s.open(Power, s.topology.scope(at, first))
 		}
 	} else {
