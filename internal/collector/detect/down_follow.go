@@ -78,7 +78,11 @@ func (d *Detector) markFollowed(tested [][]sample) (found bool) {
 			found = found || p.followed[line]
 		}
 	}
+	anyDeclares := slices.ContainsFunc(d.metrics, func(m *metric) bool { return m.config.Causes.Any() })
 	for id, m := range d.metrics {
+		if !anyDeclares && !m.isState() && m.config.Measures != profile.Cause { // Its samples begin none, and are many.
+			continue
+		}
 		for _, one := range tested[id] {
 			if m.config.Measures != profile.Cause && !m.showsDown(one.value) {
 				continue
