@@ -310,6 +310,11 @@ func (s *lineSigns) awaitsState(before int64) bool {
 	return slices.ContainsFunc(s.witnesses, func(w witness) bool { return w.m.config.Causes.Any() && s.awaits(&w, before) })
 }
 
+// awaitsOwnState is that for the state which goes with a metric that measures a cause.
+func (s *lineSigns) awaitsOwnState(cause *metric, before int64) bool {
+	return slices.ContainsFunc(s.witnesses, func(w witness) bool { return w.m.isOwnState(cause) && s.awaits(&w, before) })
+}
+
 // awaits reports whether a link was up before some time, and its first poll since is still to be expected.
 // It may be overdue by its last sample, if a crash has lost the later ones.
 func (s *lineSigns) awaits(w *witness, before int64) bool {

@@ -37,6 +37,11 @@ func (w *word) polled() bool { return w.Polls >= pollsSeen }
 
 func (w *word) coming(now, window int64) bool { return w.polled() && now < w.SaidAt+2*w.Every+window }
 
+// interrupted reports whether a polled word is overdue, and may yet come for trouble that began at some time. A crash may have lost its last polls.
+func (w *word) interrupted(began, now, window int64) bool {
+	return w.polled() && !w.coming(now, window) && w.SaidAt < began && now < min(began+w.Every+window, w.SaidAt+slowestCause)
+}
+
 // wordOf returns a series' word, or nil.
 func (o *downtime) wordOf(metric, selector string) *word {
 	for i := range o.Words {
@@ -98,8 +103,8 @@ func (o *downtime) awaitsWord(s *lineSigns, now int64) bool {
 			return false
 		}
 		saysPower := !w.polled() && w.SaidAt >= o.UpAt-s.window && m.config.CauseOf(w.Code, m.worded) == wire.PowerLost
-		unasked := s.askedAt != 0 && s.askedAt < o.DeadAt || s.anyLink(func(link *witness) bool { return link.m.isOwnState(m) && link.at < o.DeadAt })
-		return unasked && (saysPower || w.coming(now, s.window))
+		unasked := s.askedAt != 0 && s.askedAt < o.DeadAt || s.awaitsOwnState(m, o.DeadAt)
+		return unasked && (saysPower || w.coming(now, s.window) || w.interrupted(o.DeadAt, now, s.window))
 	})
 }
 
@@ -199,13 +204,13 @@ func (o *downtime) whilePolled(w *word, cause wire.Cause, m *metric, s *lineSign
 	switch {
 	case showsLife:
 		return ""
-	case !w.coming(now, s.window) && w.SaidAt < o.DownAt && now < min(o.DownAt+w.Every+s.window, w.SaidAt+slowestCause):
-		return wire.CauseAwaited // A crash may have lost its last polls.
+	case w.interrupted(o.DownAt, now, s.window):
+		return wire.CauseAwaited
 	case !w.coming(now, s.window):
 		return ""
 	case w.ChangedAt != 0:
 		return cause
-	case !o.polledAgain(w), linkUp && mayLinger, s.anyLink(func(link *witness) bool { return link.m.isOwnState(m) && s.awaits(link, o.DownAt) }):
+	case !o.polledAgain(w), linkUp && mayLinger, s.awaitsOwnState(m, o.DownAt):
 		return wire.CauseAwaited
 	case s.onlyProbesFail(), o.LivelyAfter > o.DownAt && !ownStateIsDown:
 		return ""

@@ -91,8 +91,12 @@ func (s Series) SetOwn(own bool) { s.series().Own = own }
 // Current reports whether the series' samples are coming.
 func (s Series) Current() bool { return s.series().Until >= (s.d.buffer.closed+1)*s.d.buffer.length }
 
-// PassedOver reports whether its last sample was of its line's time down, and so was not tested.
-func (s Series) PassedOver() bool { return s.series().Passed }
+// PassedOver reports whether its last sample was of its line's time without power, and so was not tested.
+func (s Series) PassedOver() bool {
+	o := s.d.downtimeOf(int(s.m.bindings[s.slot].Line))
+	wasCut := o != nil && len(o.Holes) > 0 && o.Holes[len(o.Holes)-1].Kind == unlinked
+	return s.series().Passed && !wasCut
+}
 
 // Lifeless reports whether it is a level that has no reading, or has only had that of a dead line.
 func (s Series) Lifeless() bool {

@@ -215,7 +215,7 @@ func (c *check) proven(l *line, s detect.Series) bool {
 	return s.Current() && s.Calm() && c.calm.lasts(need) || c.watched.lasts(spell{mostTries * calmWindows, mostTries * max(need.polls, levelPolls)})
 }
 
-// standsStill reports whether a series' last sample was of its line's time down, and so says nothing of what its anchor holds.
+// standsStill reports whether a series' last sample was of its line's time without power, and so says nothing of what its anchor holds.
 func (c *check) standsStill(l *line, s detect.Series) bool {
 	holdsSomething := c.told.Kind != anchor.NoLevel || c.told.Has(anchor.Worked)
 	return s.PassedOver() && holdsSomething && !l.founder

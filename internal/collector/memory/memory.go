@@ -16,7 +16,7 @@
 // In every state, an alert that cannot be a repair is reported.
 // If the others see a line well without this collector, what it has learnt of that line becomes its own. But that does not
 // outweigh an anchor which holds wherever it is measured from, unless they have seen a repair, or most of its lines miss theirs too.
-// A line that is off has been seen well by nobody, and the samples of a line's time down bring no check nearer its end.
+// A line that is off has been seen well by nobody, and the samples of its time without power bring no check nearer its end.
 //
 // A collector's place is how much further from its lines it is than their anchors say. It is known once most of its
 // other lines are well, and at least four. One line may be further still, by an allowance. A collector that has only
