@@ -57,8 +57,9 @@ func newTwins(t *testing.T, config string, lines ...string) *twins {
 	tw.toDirect = mux
 	tw.issueCredentials()
 	tw.startRelay()
+	tw.tellRelay(lines) // A real relay does not listen before it has a duty.
+	tw.lines = lines
 	tw.startMember()
-	tw.edit(lines)
 	t.Cleanup(func() { tw.stopMember(); tw.stopRelay(); time.Sleep(time.Minute) })
 	return tw
 }
