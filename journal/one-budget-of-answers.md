@@ -67,7 +67,7 @@ The mean of the probed rows' median delays moved by under a second. These cases 
 | One count for ports' extra pings and the budget | Ports lost a minute's pings to each volley. So extra pings stop by a count of their own, at the same share, and are debited as well. |
 | Probe twice as often just after a silence | Members spent their shares early, and missed the next outage. |
 
-Proven loss on a limited modem now keeps 9 of spare evidence, and not 6. One honest member's lucky streak had passed such a line beside hiders in 51 verdicts over 40 runs, and now in 4.
+Proven loss on a limited modem now keeps 9 of spare evidence, and not 6. One honest member's lucky streak had passed such a line beside hiders in 49 verdicts over 40 runs, and now in 4.
 
 ## What stays open
 
@@ -76,7 +76,7 @@ Proven loss on a limited modem now keeps 9 of spare evidence, and not 6. One hon
 | A new modem that answers 180 to 300 a minute can alert once, with 3 members | The turns take what the first trains left. A cure would delay every line that dies in its first 70 s. |
 | One that counts 10 to 20 a second can alert on and off after real loss, with 21 | Members save together only every 4 minutes. |
 | Liars' tips can raise a stray alert at 220 a minute | Members within their shares count a silence that the others caused. |
-| A modem that turns very strict unnoticed | The first silence follows a calm minute, so the budget explains nothing. It has 60 to 65 false alerts on 20 lines at one answer a second, against 51 to 59 before, and 26 to 32 at two, against 18 to 27. |
+| A modem that turns very strict unnoticed | The first silence follows a calm minute, so the budget explains nothing. It has 54 to 59 false alerts on 20 lines at one answer a second, against 51 to 59 before, and 25 to 31 at two, against 18 to 27. |
 
 A file of limits from before has no word on which modems count. Those are found at their next daily train or silence.
 
