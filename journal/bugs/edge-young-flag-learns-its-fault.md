@@ -12,4 +12,6 @@
 
 **Cost.** A flag that is steady for 15 windows and then changes for a harmless reason alerts, as it already did from its 30th.
 
+On the quick scoreboard, with the unused seed 78131, this fix and that of seldom polled targets changed no polled p-value in 220 rows. `BenchmarkPlant/poll=1s/storm=false` took 42.9, 38.9 and 38.3 ms before, and 51.2, 31.1 and 40.9 ms after, run alternately. The machine was too busy to show a small difference.
+
 **Left.** A sweep of 21 kinds of gauge over 20 onsets found two marginal faults that a young baseline still learns. One is a noisy margin's fall by just twice its tolerance, in windows 17 to 19. The other is a count that goes from 3 to 2 before its 27th poll.
