@@ -76,6 +76,7 @@ func span(first, count int) []uint32 { return incidentstest.Lines(first, count, 
 func TestACutBesidePlannedWorkPagesForItsOwnLinesAndPlace(t *testing.T) {
 	s := newShift(t, 960)
 	s.Must(t, silence(time.Hour, incident.Place{Node: "olt-0"}))
+	s.play(int(s.Head().Schedule.At(time.Now())-s.Head().Last), nil, nil) // The work must begin after its silence, however long the set-up took.
 	s.play(5, span(0, 240), nil)
 	s.play(3, span(0, 288), nil)
 	s.paged("olt-1: 48 lines faulty in node r0/olt-1; worst: r0/olt-1/p0 (20 of 20), r0/olt-1/p1 (20 of 20), r0/olt-1/p2 (8 of 20)")
