@@ -30,14 +30,37 @@ func expectSets(t *testing.T, c *simcluster.Cluster, first, last int64, alerts i
 // that closed over a cutoff after an outage ended are live, and must have them in their sets.
 func expectRecovery(t *testing.T, c *simcluster.Cluster, first int64, ended time.Time, alerts int) {
 	t.Helper()
-	live := c.Schedule.At(ended.Add(wire.Cutoff))
-	last := max(live, c.Schedule.LastClosed(time.Now()))
+	live, last := liveWindows(c, ended)
 	expectAlerts(t, c, first, live-1, alerts)
 	expectSets(t, c, live, last, alerts)
 }
 
-// expectAlerts wants each of some windows to have so many alerts, in its set or late. The addendum counts only if the list was on time. It waits for no list to end.
+// expectRecoveryAfterACut is expectRecovery for an outage in which collectors could not reach their owners.
+func expectRecoveryAfterACut(t *testing.T, c *simcluster.Cluster, first int64, ended time.Time, alerts int) {
+	t.Helper()
+	live, last := liveWindows(c, ended)
+	expectAlertsAfterACut(t, c, first, live-1, alerts)
+	expectSets(t, c, live, last, alerts)
+}
+
+func liveWindows(c *simcluster.Cluster, outageEnded time.Time) (first, last int64) {
+	first = c.Schedule.At(outageEnded.Add(wire.Cutoff))
+	return first, max(first, c.Schedule.LastClosed(time.Now()))
+}
+
+// expectAlerts wants each of some windows to have so many alerts, in its set or its late list. It waits for no list to end.
 func expectAlerts(t *testing.T, c *simcluster.Cluster, first, last int64, alerts int) {
+	t.Helper()
+	expectListed(t, c, first, last, alerts, false)
+}
+
+// expectAlertsAfterACut also counts the addendum of a list that was on time, since that could not wait for collectors that were cut off.
+func expectAlertsAfterACut(t *testing.T, c *simcluster.Cluster, first, last int64, alerts int) {
+	t.Helper()
+	expectListed(t, c, first, last, alerts, true)
+}
+
+func expectListed(t *testing.T, c *simcluster.Cluster, first, last int64, alerts int, addendumCounts bool) {
 	t.Helper()
 	reader := c.Operator()
 	for window := first; window <= last; window++ {
@@ -46,7 +69,9 @@ func expectAlerts(t *testing.T, c *simcluster.Cluster, first, last int64, alerts
 		if err == nil && got.AlertCount < alerts {
 			late, _, err = reader.LateSoFar(t.Context(), window, alerts-got.AlertCount-1, 30*time.Second)
 		}
-		if lacking := alerts - got.AlertCount - len(late); err == nil && lacking > 0 && must.Get(reader.Late(t.Context(), window, 0)).Status == client.Published {
+		lacking := alerts - got.AlertCount - len(late)
+		mayBeAdded := addendumCounts && err == nil && lacking > 0
+		if mayBeAdded && must.Get(reader.Late(t.Context(), window, 0)).Status == client.Published {
 			var added []client.Alert
 			added, _, err = reader.Addendum(t.Context(), window, lacking-1, 30*time.Second)
 			late = append(late, added...)
@@ -165,7 +190,7 @@ func TestAStartAfterFiveMinutesLosesNoBacklog(t *testing.T) {
 		}
 		time.Sleep(23 * time.Second)
 		heal()
-		expectRecovery(t, c, first, time.Now(), 1)
+		expectRecoveryAfterACut(t, c, first, time.Now(), 1)
 	})
 }
 

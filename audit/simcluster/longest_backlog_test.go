@@ -37,7 +37,7 @@ func TestTheLongestBacklogLosesNoFaultAndHoldsNoWindow(t *testing.T) {
 		if got := must.Get(c.Operator().Window(t.Context(), live)); got.Status != client.Published || got.LatencyMS > 3000 {
 			t.Errorf("the first live window is %v after %d ms", got.Status, got.LatencyMS)
 		}
-		expectAlerts(t, c, first, live, mergedLines)
+		expectAlertsAfterACut(t, c, first, live, mergedLines)
 	})
 }
 
@@ -98,7 +98,8 @@ func TestNothingDuringACutLosesTheFaultsOfLinesRetiredInIt(t *testing.T) {
 		mergers                  int
 		move, restore, restarted bool
 	}{
-		"a move": {move: true},
+		"a move":                     {move: true},
+		"a restart amid the backlog": {restarted: true},
 		"and mergers, a restore, and a restart amid the backlog": {mergers: 3, move: true, restore: true, restarted: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -260,6 +261,6 @@ func TestQuarantiningSilentMembersEndsNoWaitForTheirCommittee(t *testing.T) {
 		must.Get(c.Operator().Release(t.Context(), silent[:2]...))
 		heal()
 		time.Sleep(2 * time.Minute)
-		expectAlerts(t, c, faulty, faulty, 1)
+		expectAlertsAfterACut(t, c, faulty, faulty, 1)
 	})
 }

@@ -41,7 +41,7 @@ func loseAllMergersAndRemove(t *testing.T, removed int, config simcluster.Config
 			must.Do(c.Operator().ChangeMembers(t.Context(), client.Membership{Action: "remove", Index: merger.Index}))
 		}
 		time.Sleep(time.Minute)
-		expectRecovery(t, c, first, time.Now(), mergedLines)
+		expectRecoveryAfterACut(t, c, first, time.Now(), mergedLines)
 	})
 }
 
@@ -67,7 +67,7 @@ func TestRestoringABackupFromBeforeTheMergersLosesNoFault(t *testing.T) {
 		restore()
 		first := c.Schedule.At(time.Now().Add(5*time.Second)) + 1 // A restore skips the windows that are under way.
 		time.Sleep(time.Minute)
-		expectRecovery(t, c, first, time.Now(), mergedLines)
+		expectRecoveryAfterACut(t, c, first, time.Now(), mergedLines)
 	})
 }
 
@@ -84,7 +84,7 @@ func TestCollectorsThatReachNoMergerLoseNoFault(t *testing.T) {
 			t.Errorf("the first window is %+v", got)
 		}
 		time.Sleep(time.Minute)
-		expectAlerts(t, c, first, first+5, mergedLines)
+		expectAlertsAfterACut(t, c, first, first+5, mergedLines)
 		expectSets(t, c, first+6, first+6, mergedLines)
 	})
 }

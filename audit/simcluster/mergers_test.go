@@ -190,7 +190,7 @@ func TestAnOutageOfAllMergersLosesNoFault(t *testing.T) {
 				}
 				ended := time.Now()
 				time.Sleep(30 * time.Second)
-				expectRecovery(t, c, first, ended, mergedLines)
+				expectRecoveryAfterACut(t, c, first, ended, mergedLines)
 			})
 		})
 	}
