@@ -35,7 +35,8 @@ They are in `collector/detect/down*.go`, and [the manual](../docs/reference/caus
 ## What went wrong
 
 - **The random test failed on 61 of its first 200 plants,** after a first round had shown that it must allow a blind window as pings begin to fail. All 12 cases that I had run by then passed. Most were a second link, such as a session, whose poll was taken for the modem's. Others were a lost walk that let `Lost-Carrier` end a power cut, or an old cause count.
-- **On 700 plants, 13 more failed,** most just after a crash. The saved series said down where the logged downtime said back.
+- **On 700 plants, 13 more failed,** most just after a crash, and then 3 of 1,000. The saved series said down where the logged downtime said back.
+- **Checks of moved lines stood still in every hole,** so a repaired cut was blind for 60 polls at its new collectors. They now do so only without power.
 - **An upgrade revived an old cause for five windows.** The test that loads a file of version 11 found it.
 - **A series that takes no fault from a cut is no longer renamed by it.** An interface that came back under a new name was blind for a warm-up, until the rule for renames knew of holes.
 - **An accepted cut alerted again for its light,** which had never been tested dark and so had nothing to accept. I found that by reading, as I did graphs that showed a dark line's last good light.
@@ -44,14 +45,20 @@ They are in `collector/detect/down*.go`, and [the manual](../docs/reference/caus
 
 ## Measured
 
-`TestNoPowerCutAlertsAndNoRealCutReadsOffOrHealthyWithAnyPollsSourcesAndRestarts` plays ZTE, Huawei and RADIUS lines with random polls, pings, light, traffic, lost walks, restarts and crashes. The old code fails all of its 24 plants. RANDOM_RESULT
+`TestNoPowerCutAlertsAndNoRealCutReadsOffOrHealthyWithAnyPollsSourcesAndRestarts` plays ZTE, Huawei and RADIUS lines with random polls, pings, light, traffic, lost walks, restarts and crashes. The old code fails all of its 24 plants. With `-plants 1000`, all pass now. I mended what those same plants showed, so they are no unused seeds.
 It has one detector and no cluster, so it plays no moves. After a crash inside a trouble it allows what the lost polls had shown to be found again. A second developer reviewed that allowance.
 
 `audit/scoreboard/compare b0b2f29c --quick --seed 78412 '^link|^light|^dsl|^counter|^ping-dead'` found no p-value changed in 72 rows. That shows only that other lines are untouched: no story of the scoreboard has a cause, or a link that falls with its levels.
 
 `go test -run - -bench Fibre -benchtime 120x ./internal/collector/detect` times a window of 3,500 Huawei lines. These are milliseconds, from alternate runs on one core of a busy machine:
 
-BENCH_TABLE
+| lines | before | after |
+| --- | --- | --- |
+| Polled each window | 5.4, 9.2, 6.9 | 6.9, 15.5, 7.1 |
+| The same, all off | 10.2, 13.7, 10.5 | 11.2, 17.9, 7.5 |
+| Polled each minute | 4.0, 4.4, 4.2 | 3.1, 4.1, 2.2 |
+
+The machine's load was near 100, so only the directions count. The first row is slower in every pair, and the last quicker.
 
 Lines with a cause can now rest between polls, and samples in a hole skip their tests. A line that is polled in every window pays for a second look at its series.
 
