@@ -36,4 +36,5 @@ Sending only the new lines' values at an edit would save reading all. It needs a
 a second change of labels revived the state that the first had replaced, and so did a repeated write.
 It also found that the relay could take a renamed state for replaced by its old labels, while those were still polled.
 Seeds 0 to 399 were used in the work, and one fails: in 280 a member that has missed three polls of a flapping link is still blind 15 windows later. I did not find out why.
+Of the unused seeds 1000 to 1999, 997 pass. In two a member is blind in that same way. In the third it alerts in the first window after its pollers' pause, while the direct test is still blind.
 It has one relay and one member. Three relays, Kafka and moves are not in it.
