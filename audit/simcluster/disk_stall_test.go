@@ -37,3 +37,25 @@ func TestCollectorsTakeAStallOfMostDisksForAnOutage(t *testing.T) {
 		})
 	}
 }
+
+// The last commit is a whole window old as the stall begins. A dead committee would keep the list of a missed window open for minutes.
+func TestAShortStallBetweenLongWindowsIsNoOutage(t *testing.T) {
+	lengthy.Test(t)
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Window: 40 * time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		collectors := c.StartCollectors(simcluster.Faulty())
+		time.Sleep(3 * time.Minute)
+		for _, name := range committees(t, c)[0] {
+			collectors[name].Stop()
+		}
+		window, leader := c.Schedule.At(time.Now())+1, c.Leader()
+		time.Sleep(time.Until(c.Schedule.Close(window)))
+		for _, syncTime := range []time.Duration{time.Hour, 0} {
+			c.Aggregators[(leader+1)%3].SetSyncTime(syncTime)
+			c.Aggregators[(leader+2)%3].SetSyncTime(syncTime)
+			time.Sleep(9 * time.Second)
+		}
+		if _, err := c.Operator().Late(t.Context(), window, time.Second); err != nil {
+			t.Errorf("18 s after the close, the list gave %v", err)
+		}
+	})
+}

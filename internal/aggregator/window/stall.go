@@ -4,12 +4,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // While most voters' disks stall or are full, the leader stays and so do the collectors' links. Yet no window can be committed and no edit
 // made, just as in an outage. So the leader times its proposals, and its notes say when they have made no progress for an Outage.
-// Every aggregator passes that on to its collectors, and from wire.LongStall on it also starts its QuorumUptime again.
+// Every aggregator passes that on to its collectors, and once a window has waited for long it also starts its QuorumUptime again.
 
 // progress is safe for concurrent use.
 type progress struct {
@@ -86,7 +87,8 @@ func (n *Node) hearStall(from uint64, note note) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.told, p.toldAt = note.Stalled, time.Now()
-	if !note.Stalled.IsZero() && n.Clock.Now().Sub(note.Stalled) >= wire.LongStall {
+	head, _ := n.Store.Watch()
+	if keepsWindowWaiting(head, note.Stalled, n.Clock.Now()) {
 		n.Uptime.Interrupt()
 	}
 	if from == n.self {
@@ -96,9 +98,13 @@ func (n *Node) hearStall(from uint64, note note) {
 		p.committed = n.Clock.Now().Add(-Outage)
 	}
 	if !note.Complete.Until.IsZero() {
-		head, _ := n.Store.Watch()
 		p.hearLocked(head, note.Complete)
 	}
+}
+
+// keepsWindowWaiting reports whether a stall has held up a window for a wire.LongStall. Between long windows, even a healthy log's last commit is old.
+func keepsWindowWaiting(head *state.Head, committed, now time.Time) bool {
+	return !committed.IsZero() && now.Sub(later(committed, head.Schedule.Close(head.Decided()+1))) >= wire.LongStall
 }
 
 // Stalled returns the time of the last commit, if the leader can commit nothing now. Otherwise it is zero.
