@@ -21,6 +21,18 @@ func TestAFallEndsOnlyOnceWhatIsLeftOfItWouldBeNoFall(t *testing.T) {
 	}
 }
 
+func TestARepairInTwoStepsEndsAFallAsOneStepDoes(t *testing.T) {
+	for _, between := range []float64{0.2, 0.45, 0.9} {
+		p := newPort()
+		p.poll(60, 0)
+		p.poll(25, -1.8)
+		p.poll(25, -between)
+		if _, found := p.poll(10, -0.2), p.poll(40, -0.2); found > 0 {
+			t.Errorf("by way of %v dB, a fall is still found in %d of 40 polls with 0.2 dB left", between, found)
+		}
+	}
+}
+
 // Its fibre is cut, and spliced badly half an hour later.
 func TestKnownIssueAPortThatComesBackFromAnOutageWithLessLightIsNotFound(t *testing.T) {
 	p := newPort()

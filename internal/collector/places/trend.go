@@ -132,8 +132,8 @@ func (t *trend) takeStep(m *gauge, lines []int, change float64, window int64) {
 	switch f := &t.fall; {
 	case f.size > 0 && f.size+change < t.leastFall():
 		*f, t.cleared = fall{}, window
-	case f.size > 0:
-		f.size += change
+	case f.size > 0: // What a repair in steps has left is measured against the whole fall.
+		f.size += max(change, 0)
 	case change < 0:
 		t.rise, t.riseWindow, t.cleared = t.rise-change, window, window
 	case change-t.rise < t.leastFall():
