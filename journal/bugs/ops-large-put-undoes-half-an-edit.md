@@ -10,6 +10,8 @@
 
 **What the first fix broke.** A tester found three faults in it. It knew nothing of a large edit's columns, so a put of one label was refused beside a large put of another (`vc-put-refused-for-another-label`). It took a large known-only put for one that would bring a line back, and dropped an older retirement (`vc-repeated-retirement-dropped`). And a repeat's keys claimed what it had left to a newer edit, so a third edit yielded to values that were never set (`vc-repeat-yields-to-what-was-trimmed`; for facts, 0.7.0 did that too). The planner now trims all of a row before it makes the keys. `TestARepeatYieldsJustTheColumnsOfANewerLargePut` and `TestARepeatClaimsNothingThatItHasLeftToANewerEdit` show them.
 
+A second tester found two more of that last kind. A retirement in a large edit claimed that edit's columns (`vs-repeat-loses-label-of-returned-line`), and a known-only put claimed a line that it had passed over (`vs-repeat-yields-to-passed-over-put`). Both claims now set nothing: `TestARepeatYieldsNothingToAnEditThatOnlyRetiredOrPassedOverItsLine`.
+
 **Test.** `TestARepeatEndsAsIfItHadComeBeforeEveryNewerEdit` compares 150 random stories with the same edits in turn. It failed before, as did `TestARepeatOfALargePutUndoesNoNewerPlaceOrRetirement`.
 
 **Cost.** A small put's keys take 8 bytes more for each line, and 8 for each level of its place.

@@ -201,7 +201,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 			continue
 		case !known && p.knownOnly:
 			addName(&result.Unknown, row.Line)
-			keys.Put(&row, state.LineClaim{Sets: named})
+			keys.Keys = keys.Keys.Add(row.Line, state.PassingOver)
 			continue
 		case known && cmp.Or(row.Region, row.Node, row.Port) == nil: // It stays where it is, wherever that is.
 		case issued:
@@ -254,7 +254,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		if p.newer.Listed(name) {
 			continue
 		}
-		keys.Keys = keys.Keys.Add(name, state.Carrying(0))
+		keys.Keys = keys.Keys.Add(name, state.Retiring)
 		if id, active, twice := editor().Retire(name); active && twice == nil {
 			retirements.Add(facts.Retiring(id))
 		}

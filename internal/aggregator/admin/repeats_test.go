@@ -125,6 +125,34 @@ func TestARepeatYieldsJustTheColumnsOfANewerLargePut(t *testing.T) {
 	}
 }
 
+// Newer edits retire a line beside many puts, pass over it, and put it back. None of them sets its label or port.
+func TestARepeatYieldsNothingToAnEditThatOnlyRetiredOrPassedOverItsLine(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	row := func(line int, value string) client.LinePut {
+		return client.LinePut{Line: fmt.Sprint("line-", line), Port: &value, Labels: map[string]string{"tier": value}}
+	}
+	for _, others := range []int{1, 20_000} {
+		d, puts := meddledDesk(t, func(*desk, int) error { return nil }), make([]client.LinePut, others)
+		for i := range puts {
+			puts[i] = row(100+i, "newer")
+		}
+		first := d.store.Position()
+		for _, edit := range []client.InventoryEdit{
+			{Put: []client.LinePut{{Line: "line-0"}}},
+			{Put: puts, Retire: []string{"line-7"}, AcceptRisks: true},
+			{Put: append(puts, row(7, "newer")), KnownOnly: true},
+			{Put: []client.LinePut{{Line: "line-7"}}},
+		} {
+			must.Get(d.Patch(d.now(), edit, state.Mark{}))
+		}
+		must.Do(d.putAt(state.WithFirstTry(d.now(), first), row(7, "older")))
+		if len(d.differing([]client.LinePut{row(7, "older")})) > 0 {
+			t.Errorf("beside %d puts, the repeat was left out", others)
+		}
+	}
+}
+
 // The first edit yields to the second. The third began after that was confirmed, and is sent again once the first has been.
 func TestARepeatClaimsNothingThatItHasLeftToANewerEdit(t *testing.T) {
 	t.Parallel()

@@ -94,7 +94,7 @@ func (n Newer) claim(key string) (all LineClaim, named bool) {
 func (n Newer) set(line, part string) (surely, perhaps bool) {
 	_, surely = n.claim(partKey(line, part))
 	for _, large := range n.large {
-		if large.lines.of(hashLine(line)) != (LineClaim{}) && large.has(part) {
+		if large.lines.of(hashLine(line)).Sets != 0 && large.has(part) {
 			even := part == listedPart || !large.has(unevenColumn)
 			surely, perhaps = surely || even, true
 		}

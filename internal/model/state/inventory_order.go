@@ -67,7 +67,15 @@ type LineClaim struct {
 	Firm Aspects
 }
 
-// Carrying returns the claim of an edit that adds a line, retires it or brings it back. The line keeps all that the edit does not name.
+// These claims set nothing, so no older edit leaves anything out for them. They overtake one that was held up.
+var (
+	// Retiring is the claim of a retirement.
+	Retiring = LineClaim{Firm: AllAspects}
+	// PassingOver is that of a put on an absent line, which it may not add.
+	PassingOver = LineClaim{Firm: PlaceAspect}
+)
+
+// Carrying returns the claim of an edit that adds a line or brings it back. The line keeps all that the edit does not name.
 func Carrying(named Aspects) LineClaim { return LineClaim{Sets: named | PlaceAspect, Firm: AllAspects} }
 
 func (c LineClaim) concerns() Aspects { return c.Sets | c.Firm }
