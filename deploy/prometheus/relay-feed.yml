@@ -19,7 +19,7 @@ scrape_configs:
         - {target_label: __address__, replacement: '127.0.0.1:9116'} # the exporter
       metric_relabel_configs:
         - {source_labels: [__name__], regex: 'snmp_.*', action: drop} # These describe the walk, and not a line.
-        - {source_labels: [ifName, ifIndex], regex: ';(.+)', target_label: ifName} # An interface with no name goes by its number.
+        - {source_labels: [ifName, ifIndex], regex: ';(.+)', target_label: ifName, replacement: if$1} # An unnamed interface goes by its number. Bare, that could be another's name.
         - {source_labels: [node, ifName], regex: '(.+);(.+)', target_label: line, replacement: $1/$2}
         - {source_labels: [line, onu], regex: '(.+);(.+)', target_label: line, replacement: $1/$2}
         - {source_labels: [node, mac], regex: '(.+);(.+)', target_label: line, replacement: $1/$2}
