@@ -34,7 +34,7 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert, silences 
 	if len(offLater) > 0 && t.askWereOff != nil {
 		unrecorded = t.withFaultsBeforeOff(unrecorded, offLater, silences)
 	}
-	changes = append(changes, t.recordAll(t.withWarned(unrecorded, faults, silences), silences)...)
+	changes = append(changes, t.recordAll(t.withWarned(unrecorded, faults, silences), faults, silences)...)
 	t.muteCovered()
 	return changes
 }

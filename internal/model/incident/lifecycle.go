@@ -168,7 +168,7 @@ func (t *Tracker) recordPeak(c *tracked) {
 // A page stands for whatever fails in its place for young windows, since that is how long one fault may take to show.
 func (t *Tracker) page(c *tracked, news int) {
 	if c.Severity == Critical && t.window > c.Settles && !c.widened && !c.pages {
-		if c.News += news; c.News >= t.policy.PageLines {
+		if c.News += news; c.News > 0 && c.News+c.lentNews() >= t.policy.PageLines {
 			c.note(EventSpread)
 		}
 	}

@@ -37,6 +37,7 @@ type pending struct {
 	confirmed bool                  // its Confirmed has changed
 	before    map[int64]lineset.Set // the cohorts that changed, as they were
 	heirs     lineset.Set           // the lines that are no news to it, such as those that it has taken back under new ids
+	lent      []part                // the lines of rules' pages that count for it (lent.go)
 	events    []EventType
 }
 

@@ -178,6 +178,7 @@ type overrun struct {
 func (t *Tracker) overran(c *tracked) (o overrun) {
 	var down, weak lineset.Set
 	var due []part
+	stillCut := c.Kind == Power && t.makePowerCut(LinesOf(c.cohorts).In(t.history.off.now))
 	for _, e := range t.excuses(c.parts(math.MinInt64, all)) {
 		if t.window < e.due {
 			o.waits = o.waits || t.silenced == nil || e.Lines.CountIn(t.silenced.Word) < e.Lines.Len()
@@ -185,7 +186,7 @@ func (t *Tracker) overran(c *tracked) (o overrun) {
 		}
 		alerted := e.Lines.In(t.alertedSince(e.due))
 		dark := e.Lines.In(func(at int) uint64 { return t.history.dark(at) | t.history.undecided[0].Word(at) })
-		if c.Kind == Power {
+		if stillCut {
 			dark = dark.Union(e.Lines.In(t.history.off.now))
 		}
 		missed := t.history.deferred

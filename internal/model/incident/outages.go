@@ -20,15 +20,19 @@ func (t *Tracker) struck(c *tracked) int64 {
 		return c.Sampled()
 	}
 	if c.Ruled {
-		return t.struckByRule(c)
+		return max(t.struckByRule(c), t.struckBySize(c))
 	}
-	if c.Lines < t.policy.PageLines || c.Kind == Degraded {
+	return t.struckBySize(c)
+}
+
+func (t *Tracker) struckBySize(c *tracked) int64 {
+	if c.Lines+linesOfParts(c.lent).Len() < t.policy.PageLines || c.Kind == Degraded {
 		return c.Struck
 	}
 	missing, firmIn, steadyIn := t.outageLines(c), map[site]int{}, map[site]int{}
 	had := sync.OnceValue(func() *census { return t.topology.censusOf(c.ever.In(t.active.Word)) })
 	steady := func(at int) uint64 { return t.firm(c)(at) | t.history.alerts.often(at, t.policy.Persist) }
-	for _, cohort := range slices.Backward(c.cohorts) {
+	for _, cohort := range slices.Backward(c.withLent(c.Struck)) {
 		if cohort.Onset <= c.Struck {
 			break
 		}
@@ -77,6 +81,9 @@ func (t *Tracker) firm(c *tracked) lineset.Mask {
 
 // outageLines returns how many lines, anywhere in an incident, are another outage. A region always has some modems going off.
 func (t *Tracker) outageLines(c *tracked) int {
+	if c.Ruled {
+		return t.policy.PageLines
+	}
 	if c.Scattered {
 		return max(t.policy.PageLines, c.ever.Len()/2)
 	}

@@ -71,16 +71,21 @@ func (t *Tracker) severityOwed(lines lineset.Set, silences []Silence) Severity {
 		}
 	}
 	unsilenced := t.unsilencedBy(silences)
-	g := side{Tracker: t, kind: Fault}.grouping(nil)
-	g.sure, g.leftover = all, true
-	clusters, _ := g.clusters([]part{{nil, Cohort{t.source, unpaged.Where(unsilenced)}}}, nil)
 	switch {
-	case slices.ContainsFunc(clusters, func(c *cluster) bool { return c.lines >= t.policy.PageLines }):
+	case len(t.pastPages(unpaged.Where(unsilenced))) > 0:
 		return Critical
 	case len(unticketed.Where(unsilenced)) > 0:
 		return Warning
 	}
 	return ""
+}
+
+// pastPages returns the places for which some past faults would have paged.
+func (t *Tracker) pastPages(lines lineset.Set) []*cluster {
+	g := side{Tracker: t, kind: Fault}.grouping(nil)
+	g.sure, g.leftover = all, true
+	clusters, _ := g.clusters([]part{{nil, Cohort{t.source, lines}}}, nil)
+	return slices.DeleteFunc(clusters, func(c *cluster) bool { return c.lines < t.policy.PageLines })
 }
 
 // unpagedSince returns those of some lines that have been in no page since the alerts being placed.

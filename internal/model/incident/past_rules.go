@@ -43,13 +43,31 @@ func (t *Tracker) pastGroups(lines lineset.Set, silences []Silence) (met []*rule
 	return met
 }
 
-// recordAll records some past faults. Unless they page for a place, those that meet a rule go to its incident, with their later alerts.
-func (t *Tracker) recordAll(lines lineset.Set, silences []Silence) (changes []Change) {
+// failedWithPlace returns those of some past faults that failed with their place, which was still down afterwards and paged then.
+// faults are all those of their window.
+func (t *Tracker) failedWithPlace(lines, faults lineset.Set) (together lineset.Set) {
+	var paged lineset.Set
+	for _, c := range t.cases {
+		if c.Kind == Fault && c.pagedForPlace() && c.muted.By == 0 && c.Window > t.source {
+			paged = paged.Union(c.ever.In(faults.Word))
+		}
+	}
+	if len(paged) == 0 || len(t.policy.Page) == 0 {
+		return nil
+	}
+	for _, c := range t.pastPages(lines.Union(paged)) {
+		together = together.Union(linesOfParts(c.parts))
+	}
+	return together
+}
+
+// recordAll records some of a window's past faults. Unless they page for a place, those that meet a rule go to its incident, with their later alerts.
+func (t *Tracker) recordAll(lines, faults lineset.Set, silences []Silence) (changes []Change) {
 	if len(lines) == 0 {
 		return nil
 	}
 	if t.severityOwed(lines, silences) != Critical {
-		for _, g := range t.pastGroups(lines, silences) {
+		for _, g := range t.pastGroups(lines.Without(t.failedWithPlace(lines, faults)), silences) {
 			own := linesOfParts(g.parts)
 			changes, lines = append(changes, t.record(own, Critical, g.label.Name+"="+g.label.Value)...), lines.Without(own)
 		}

@@ -109,6 +109,17 @@ func (d *district) lostPower(many int) bool {
 	return d.lines >= 3 && dominant(d.lines, d.size) || d.lines >= many && notable(d.lines, d.size) && d.standsOut(d.lines)
 }
 
+// makePowerCut reports whether some lines that are off are enough for one.
+func (t *Tracker) makePowerCut(lines lineset.Set) bool {
+	off := t.topology.censusOf(lines)
+	for line := range lines.All() {
+		if off.of(t.topology.holding(line), line).lostPower(t.policy.PageLines) {
+			return true
+		}
+	}
+	return false
+}
+
 // housePowerCut gives some lines to a cut that is growing, or else to their place's.
 func (s side) housePowerCut(host *tracked, lines lineset.Set) {
 	first := lines.First()
@@ -194,16 +205,7 @@ func (t *Tracker) awaitLateNeighbours() {
 }
 
 // byHolder sorts some lines by the narrowest site that they share with others.
-func (t wiring) byHolder(lines lineset.Set) map[site]lineset.Set {
-	sorted := map[site]lineset.Set{}
-	for line := range lines.All() {
-		port := t.holding(line)
-		own := sorted[port]
-		own.Push(line)
-		sorted[port] = own
-	}
-	return sorted
-}
+func (t wiring) byHolder(lines lineset.Set) map[site]lineset.Set { return t.byTier(tierPort, lines) }
 
 // releaseOff lets go of the lines that being off would keep in an incident for no reason.
 func (t *Tracker) releaseOff() {

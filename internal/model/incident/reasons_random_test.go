@@ -133,9 +133,73 @@ func TestARulePagesForWhatMeetsItAndForNothingElse(t *testing.T) {
 	}
 }
 
+// pieces returns a story whose few steps only just make a page: on a port, beside its blind lines, in its old page, or in a storm.
+func pieces(seed uint64) (story []seen) {
+	r, now := rand.New(rand.NewPCG(seed, 80)), seen{}
+	hold := func(windows int) {
+		story = append(story, slices.Repeat([]seen{{clear: slices.Clone(now.clear), blind: now.blind}}, windows)...)
+	}
+	lines := span(r.IntN(60)*port, port)
+	switch seed % 4 {
+	case 0:
+		lines = span(r.IntN(townLines/townPort)*townPort, townPort)
+		cut := 5 + r.IntN(2)
+		now.blind, lines = lines[cut:10+r.IntN(2)], lines[:cut]
+	case 1:
+		now.clear, lines = lines[32:44], lines[:13]
+		hold(40)
+	case 2:
+		now.clear = lines
+		hold(40)
+		now.clear, lines = nil, lines[:13]
+		hold(8)
+	case 3:
+		lines = every(3*port, r.IntN(port), 58+r.IntN(8))
+	}
+	first := 4
+	if seed%4 == 3 {
+		first = 16
+	}
+	now.clear = slices.Concat(now.clear, lines[:first])
+	hold(1 + r.IntN(5))
+	now.clear = slices.Concat(now.clear, lines[first:])
+	hold(50)
+	return story
+}
+
+// placeCalls counts the places' and storms' pages, and the outages that would end their acknowledgements.
+func placeCalls(s *scene, story []seen) (pages int, struck bool) {
+	s.play(1, story[0])
+	began := s.window
+	for _, w := range story[1:] {
+		s.play(1, w)
+	}
+	for _, i := range s.saved {
+		if !i.Ruled {
+			pages, struck = pages+i.pages, struck || i.Paging() && i.Struck > began+39
+		}
+	}
+	return pages, struck
+}
+
 // The same story is told with no policy, with held tickets and with rules.
 func TestAPolicyTakesNoPageAwayAndHeldTicketsAddNone(t *testing.T) {
 	t.Parallel()
+	for seed := range *stories / 3 {
+		story, plain, ruled := pieces(seed), newScene(t, 10*node), newScene(t, 10*node)
+		if seed%4 == 0 {
+			plain, ruled = newTown(t), newTown(t)
+		}
+		first := story[len(story)-51].clear // A rule pages for the step before the last.
+		if seed%4 == 1 {
+			first = first[12:]
+		}
+		ruled.label("page: [{by: customer, lines: 4}]", map[string][]uint32{"customer=K": first})
+		pages, struck := placeCalls(plain, story)
+		if got, again := placeCalls(ruled, story); pages == 0 || got != pages || again != struck {
+			t.Errorf("seed %d: a rule makes %d pages of %d, and struck %t of %t:\n%q of\n%q", seed, got, pages, again, struck, ruled.titles(), plain.titles())
+		}
+	}
 	for seed := range *stories / 3 {
 		plain, held, ruled := labelTown(t, ""), labelTown(t, "ticket_after: 20m"), labelTown(t, townRules)
 		story := newMishaps(seed, "cut", "cut", "off", "dark")

@@ -26,7 +26,7 @@ func (t *Tracker) handOverRemnants(paused func(lineset.Set) lineset.Set) {
 		if c.Lines == 0 || !hasRemnants || !t.spent(c) || dominant(c.count(t.history.mending)+working[c], c.Lines) {
 			continue
 		}
-		if t.wouldPageAgain(c, LinesOf(c.cohorts)) {
+		if t.wouldPageAgain(c, LinesOf(c.cohorts)) || t.standsWithLent(c) {
 			continue
 		}
 		finished := c.silenced && c.count(t.history.clear.Word) == c.Lines // Waiting would page for these as the silence ends.

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -15,6 +16,8 @@ type ruledGroup struct {
 	cluster
 	// others counts the lines that help it to meet its rule, but stay in the pages that they have.
 	others int
+	// page is the one that they go to, if that is what they share.
+	page *tracked
 }
 
 // valueOf returns the value of the label by which a rule groups a line, or "" if the rule is not for that line.
@@ -60,6 +63,44 @@ func (s side) groupsFor(rule PageRule) []*ruledGroup {
 	groups = slices.DeleteFunc(groups, s.isOldNews)
 	s.countOthers(rule, groups)
 	return s.meeting(rule, groups)
+}
+
+// returningGroups returns the lines that meet a rule for several of a label together with one of its pages.
+// Those are the lines that the page has had, and the others of its port. Each may have a ticket of its own by now.
+func (s side) returningGroups(rule PageRule) (groups []*ruledGroup) {
+	if rule.By != "" || rule.Lines == 1 {
+		return nil
+	}
+	bySite := map[site]*ruledGroup{}
+	for _, c := range s.cases {
+		if !c.Ruled || !s.owns(c) || !rule.gives(c.pagedLabel()) {
+			continue
+		}
+		g := &ruledGroup{label: c.pagedLabel(), others: c.count(s.history.failing), page: c}
+		groups = append(groups, g)
+		for line := range c.ever.All() {
+			if at := (site{tierLine, line}); bySite[at] == nil || bySite[at].others <= g.others {
+				bySite[at] = g
+			}
+		}
+		if c.site.tier == tierPort && c.Lines > 0 {
+			bySite[c.site] = g
+		}
+	}
+	if len(groups) == 0 {
+		return nil
+	}
+	labels := s.labels.Scanning()
+	for source, p := range s.unpagedFaults(rule) {
+		for line := range p.Lines.All() {
+			g := cmp.Or(bySite[s.topology.holding(line)], bySite[site{tierLine, line}])
+			if g != nil && rule.valueOf(labels, line) != "" {
+				g.push(source, p, line)
+				g.lines++
+			}
+		}
+	}
+	return s.meeting(rule, slices.DeleteFunc(groups, func(g *ruledGroup) bool { return g.lines == 0 || s.isOldNews(g) }))
 }
 
 // unpagedFaults returns the lines that alert, and for which no page stands as far as a rule goes.

@@ -50,16 +50,20 @@ func (r PageRule) gives(label facts.Label) bool {
 
 // pageByRules gives a page to each group that meets a rule.
 func (t *Tracker) pageByRules() {
-	t.sides(Fault, side.makeUpPortPages)
+	t.sides(Fault, side.countLent)
 	for _, rule := range t.policy.Page {
 		t.sides(Fault, func(s side) {
-			groups := s.groupsFor(rule)
-			pages := s.pagesOf(rule, groups)
-			s.leaveSummaries(groups)
-			for _, g := range groups {
-				s.pageFor(pages, g)
-			}
+			s.pageGroups(rule, s.groupsFor(rule))
+			s.pageGroups(rule, s.returningGroups(rule))
 		})
+	}
+}
+
+func (s side) pageGroups(rule PageRule, groups []*ruledGroup) {
+	pages := s.pagesOf(rule, groups)
+	s.leaveSummaries(groups)
+	for _, g := range groups {
+		s.pageFor(pages, g)
 	}
 }
 
@@ -99,9 +103,16 @@ func (s side) pageFor(pages *rulePages, g *ruledGroup) {
 	}
 	page.again = page.again || page.Lines == 0
 	s.move(page, g.parts...)
-	s.settle(page, s.topology.around(LinesOf(page.cohorts)), g.first())
+	at := s.topology.around(LinesOf(page.cohorts))
+	if !page.again { // Its place does not narrow within one outage, or to widen again would ring.
+		at = s.topology.from(max(at.tier, page.site.tier), g.first())
+	}
+	s.settle(page, at, g.first())
 	var emptied []*tracked
 	for _, p := range g.parts {
+		if p.from != nil && p.from.pagedForPlace() {
+			p.from.lend(part{page, p.Cohort})
+		}
 		if p.from != nil && p.from.Lines == 0 && !slices.Contains(emptied, p.from) {
 			emptied = append(emptied, p.from)
 		}
@@ -123,6 +134,9 @@ func (c *tracked) endsWithItsLines() bool {
 // formerPage returns the page that a group continues or brings back, or nil. One value of a label has one page.
 // A label's lines go to the page that has had them, or to the one that the same outage of a place has just raised.
 func (s side) formerPage(pages *rulePages, g *ruledGroup) (found *tracked) {
+	if g.page != nil {
+		return g.page
+	}
 	rule, lines := pages.rule, linesOfParts(g.parts)
 	for _, c := range pages.candidates(g) {
 		if !c.Ruled || !s.owns(c) || !rule.gives(c.pagedLabel()) {
@@ -144,9 +158,9 @@ func (t *Tracker) cameFrom(c, place *tracked) bool {
 	if place == nil || !place.pagedForPlace() || c.Lines == 0 {
 		return false
 	}
-	began := t.latestOutage(place)
+	onset := c.cohorts[0].Onset
 	inside := t.topology.from(place.site.tier, c.cohorts[0].Lines.First()) == place.site
-	return inside && c.cohorts[0].Onset > began && t.window-began < young
+	return inside && onset >= place.Window && t.window-min(onset, t.latestOutage(place)) < young
 }
 
 // beginPage makes a page of the oldest warning that has no lines but a group's, so that its ticket goes on. Failing that, it opens one.
@@ -189,52 +203,6 @@ func (t *Tracker) withdraw(c, heir *tracked) {
 	t.next--
 }
 
-// withoutRuled sets apart the lines of a cluster that are in rules' pages.
-func (c cluster) withoutRuled() (_ *cluster, ruled []part) {
-	parts := c.parts
-	c.parts = nil
-	for _, p := range parts {
-		if p.from != nil && p.from.Ruled {
-			ruled = append(ruled, p)
-		} else {
-			c.parts = append(c.parts, p)
-		}
-	}
-	return &c, ruled
-}
-
-// makeUpPage gives a place's warning some lines of rules' pages, if it needs them to page.
-func (t *Tracker) makeUpPage(c *tracked, ruled []part) {
-	short := t.policy.PageLines - c.Lines
-	if c.Severity == Critical || short <= 0 || linesOfParts(ruled).Len() < short {
-		return
-	}
-	t.move(c, ruled...)
-	for _, p := range ruled {
-		if p.from.Lines == 0 {
-			t.merge(p.from, c)
-		}
-	}
-}
-
-// makeUpPortPages does so for ports. Their warnings take whatever fails on them, however much later.
-func (s side) makeUpPortPages() {
-	byPort := map[site][]part{}
-	var ports []site
-	for _, p := range s.ruledParts() {
-		for port, lines := range s.topology.byHolder(p.Lines) {
-			ports, byPort[port] = append(ports, port), append(byPort[port], p.with(lines))
-		}
-	}
-	slices.SortFunc(ports, compareSites)
-	for _, port := range slices.Compact(ports) {
-		warning := s.find(port, func(c *tracked) bool { return port.tier == tierPort && s.admits(c) && c.Lines > 0 })
-		if warning != nil {
-			s.makeUpPage(warning, byPort[port])
-		}
-	}
-}
-
 // meetsItsRule reports whether some lines are enough for a rule's page, by the rules as they are now.
 func (t *Tracker) meetsItsRule(c *tracked, lines lineset.Set) bool {
 	label := c.pagedLabel()
@@ -264,7 +232,7 @@ func (t *Tracker) wouldPageAgain(c *tracked, lines lineset.Set) bool {
 	return t.meetsItsRule(c, lines)
 }
 
-// struckByRule is struck for a rule's page: the latest window since which enough lines for the rule have failed.
+// struckByRule returns the latest window since which enough lines for a page's rule have failed.
 func (t *Tracker) struckByRule(c *tracked) int64 {
 	if c.before == nil { // No line has come.
 		return c.Struck

@@ -78,7 +78,7 @@ func (s side) scatter(rest []part, overdue lineset.Set, g *grouping) {
 			unexcused := p.Lines.In(s.justUnexcused().Word)
 			newcomers, scattered = p.Lines.In(s.history.lost(shortestDark, shortestDark)).Union(unexcused), append(scattered, p)
 			lasted = p.Lines.In(s.history.lost(lastingDark, lastingDark)).Union(unexcused)
-		case p.from.Scattered || p.from.site.tier == tierLine:
+		case p.from.Scattered || p.from.Ruled || p.from.site.tier == tierLine:
 			scattered = append(scattered, p)
 		}
 	}

@@ -167,6 +167,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 		t.notePauses(w.Paused)
 		t.handOverRemnants(w.mending())
 		t.place(Blind)
+		t.sides(Fault, side.countLent) // Blind lines may have made up the number.
 		t.placeSlow()
 		t.noteStrays()
 		t.placeUnmeasured(w.Warming)

@@ -1,0 +1,148 @@
+package incident
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+// A place is judged on all of its lines. Those that it would have, but for a rule's page, are lent to that page.
+// They help it to page and to page again, as long as it has some trouble of its own to tell.
+
+// withoutRuled sets apart the lines of a cluster that are in rules' pages.
+func (c cluster) withoutRuled() (_ *cluster, ruled []part) {
+	parts := c.parts
+	c.parts = nil
+	for _, p := range parts {
+		if p.from != nil && p.from.Ruled {
+			ruled = append(ruled, p)
+		} else {
+			c.parts = append(c.parts, p)
+		}
+	}
+	return &c, ruled
+}
+
+// lend notes that some lines of rules' pages count for an incident in this window.
+func (c *tracked) lend(parts ...part) {
+	known := linesOfParts(c.lent)
+	for _, p := range parts {
+		if p.Lines = p.Lines.Without(known); !p.empty() {
+			c.lent = append(c.lent, p)
+		}
+	}
+}
+
+// withLent returns an incident's cohorts, and those of its lent lines if some of its own have failed after a window.
+func (c *tracked) withLent(after int64) []Cohort {
+	if len(c.lent) == 0 || c.Lines == 0 || c.cohorts[len(c.cohorts)-1].Onset <= after {
+		return c.cohorts
+	}
+	cohorts := slices.Clone(c.cohorts)
+	for _, p := range c.lent {
+		cohorts = append(cohorts, p.Cohort)
+	}
+	slices.SortStableFunc(cohorts, func(a, b Cohort) int { return cmp.Compare(a.Onset, b.Onset) })
+	return cohorts
+}
+
+// lentNews counts the lent lines that would be part of an incident's News.
+func (c *tracked) lentNews() (lines int) {
+	for _, p := range c.lent {
+		if p.Onset > min(c.Settles, c.Paged+young-1) { // Settles moves on with each few lines that join.
+			lines += p.Lines.Without(c.ever).Len()
+		}
+	}
+	return lines
+}
+
+// standsWithLent reports whether an incident is far from its end, once its lent lines are counted.
+func (t *Tracker) standsWithLent(c *tracked) bool {
+	lines := c.Lines + linesOfParts(c.lent).Len()
+	return len(c.lent) > 0 && lines >= t.policy.PageLines && dominant(lines, c.Height)
+}
+
+// countLent has each place's incident count the lines of rules' pages that it would have taken.
+func (s side) countLent() {
+	ruled := s.ruledParts()
+	if len(ruled) == 0 {
+		return
+	}
+	byPort, byNode := map[site][]part{}, map[site][]part{}
+	for _, p := range ruled {
+		for port, lines := range s.topology.byHolder(p.Lines) {
+			byPort[port] = append(byPort[port], p.with(lines))
+		}
+		for node, lines := range s.topology.byTier(tierNode, p.Lines) {
+			byNode[node] = append(byNode[node], p.with(lines))
+		}
+	}
+	for _, c := range s.cases {
+		switch {
+		case !s.admits(c) || c.Scattered || c.Lines == 0:
+		case c.site.tier == tierPort: // It takes whatever fails on it, however much later.
+			if c == s.find(c.site, func(o *tracked) bool { return s.admits(o) && o.Lines > 0 }) {
+				s.makeUpPage(c, byPort[c.site])
+			}
+		case c.site.tier == tierNode:
+			s.makeUpPage(c, c.claim(byNode[c.site]))
+		}
+	}
+}
+
+// claim returns those of some lines in its place that an incident has had, or that failed as it opened.
+func (c *tracked) claim(parts []part) (own []part) {
+	for _, p := range parts {
+		if p.Onset <= c.Window-young || p.Onset >= c.Window+young {
+			p.Lines = p.Lines.In(c.ever.Word)
+		}
+		if !p.empty() {
+			own = append(own, p)
+		}
+	}
+	return own
+}
+
+// byTier sorts some lines by their narrowest sites of at least a tier.
+func (t wiring) byTier(least tier, lines lineset.Set) map[site]lineset.Set {
+	sorted := map[site]lineset.Set{}
+	for line := range lines.All() {
+		at := t.from(least, line)
+		own := sorted[at]
+		own.Push(line)
+		sorted[at] = own
+	}
+	return sorted
+}
+
+// makeUpPage counts some lines of rules' pages for a place. Its warning takes them, if it needs them to page.
+func (t *Tracker) makeUpPage(c *tracked, ruled []part) {
+	if c.pagedForPlace() {
+		c.lend(ruled...)
+	}
+	if c.Severity == Critical || len(ruled) == 0 {
+		return
+	}
+	ruled = slices.DeleteFunc(slices.Clone(ruled), func(p part) bool {
+		wouldFallSilent := c.muted.By != 0 && p.from.muted.By == 0
+		return wouldFallSilent || !p.from.holds(p.Cohort)
+	})
+	enough := func(lines int) bool {
+		return lines >= t.policy.PageLines || !c.Scattered && t.pagesWithSibling(c, lines)
+	}
+	if enough(c.Lines) || !enough(c.Lines+linesOfParts(ruled).Len()) {
+		return
+	}
+	t.move(c, ruled...)
+	for _, p := range ruled {
+		if p.from.Lines == 0 {
+			t.merge(p.from, c)
+		}
+	}
+}
+
+// holds reports whether an incident still has all of some lines. A port and its node may both want them.
+func (c *tracked) holds(some Cohort) bool {
+	return slices.ContainsFunc(c.cohorts, func(own Cohort) bool { return own.Onset == some.Onset && len(some.Lines.Without(own.Lines)) == 0 })
+}

@@ -1,0 +1,86 @@
+package incident_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/incident"
+)
+
+func TestALabelsPageTakesBackItsLinesAndItsPortsOthers(t *testing.T) {
+	s := withHospitals(t, "page: [{label: tier=hospital, lines: 3}]", span(0, 4)...)
+	s.play(35, seen{clear: span(0, 3)})
+	for _, down := range [][]uint32{{1, 2}, {0, 1, 2}, {0, 2}, {0, 1, 2}, {0, 1}, {0, 1, 3}} {
+		s.play(10, seen{clear: down})
+	}
+	s.play(40, seen{clear: []uint32{0, 1, 3}})
+	s.expectPages(1, "port region-0/node-0/port-0 3 tier=hospital")
+	s.play(10, seen{})
+	if s.play(1, seen{clear: span(0, 3)}); s.saved[0].Struck != s.window {
+		t.Errorf("three fail again, and the page is %+v", s.saved[0].Incident)
+	}
+}
+
+func TestTenLinesStrikeARulesPageWhateverItsShare(t *testing.T) {
+	s, cable := newScene(t, 10*node), every(4*port, 0, 24)
+	s.label("page: [{by: cable, share: 75%, lines: 4}]", map[string][]uint32{"cable=K": cable})
+	s.play(33, seen{clear: cable})
+	s.play(11, seen{clear: cable[:12]})
+	if s.play(1, seen{clear: cable}); s.holder(0).Struck != s.window {
+		t.Errorf("the page is %+v", s.holder(0).Incident)
+	}
+}
+
+func TestARulesPageKeepsItsPlaceWhileItsOutageLasts(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.label("page: [{by: customer, lines: 4}]", map[string][]uint32{"customer=K": append(span(0, 5), node)})
+	s.play(5, seen{clear: append(span(0, 4), node)})
+	s.play(10, seen{clear: span(0, 4)})
+	s.play(1, seen{clear: span(0, 5)})
+	s.expectPages(1, "region region-0 5 customer=K")
+}
+
+func TestANodeThatIsPolledInPiecesPagesOnceForItsHospitals(t *testing.T) {
+	for seed := range uint64(5) {
+		s, lines := labelTown(t, ""), span(0, 128)
+		rand.New(rand.NewPCG(seed, 3)).Shuffle(len(lines), func(a, b int) { lines[a], lines[b] = lines[b], lines[a] })
+		s.label(byHospital, map[string][]uint32{"tier=hospital": {lines[33], lines[46], lines[59], lines[85], lines[124]}})
+		for down := 16; down <= len(lines); down += 4 {
+			s.play(1, seen{clear: lines[:down]})
+		}
+		s.expectPages(2, "node north/olt-0 123", "node north/olt-0 5 tier=hospital")
+	}
+}
+
+func TestWorkThatIsDoneInTimeLeavesAHospitalsPageAlone(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.label(byHospital, map[string][]uint32{"tier=hospital": {0}, "model=F": span(1, 9)})
+	s.play(2, seen{clear: span(0, 1)})
+	play := s.plan(20*schedule.Window, incident.Plan{Label: facts.Label{Name: "model", Value: "F"}})
+	play(3, seen{clear: span(0, 1)})
+	play(14, seen{clear: span(0, 10)})
+	play(40, seen{clear: span(0, 1)})
+	s.expectPages(1, "line line-0 1 tier=hospital")
+}
+
+func TestAPowerCutOutlastsItsSilenceOnlyWithEnoughLinesForOne(t *testing.T) {
+	for left, muted := range map[int]bool{1: true, port: false} {
+		s := newScene(t, 10*node)
+		play := s.plan(20*schedule.Window, incident.Plan{})
+		play(17, seen{off: span(0, 3*port)})
+		if play(20, seen{off: span(0, left)}); s.muted[1] != muted || len(s.saved) != 1 {
+			t.Errorf("with %d lines off, muted is %t: %q", left, s.muted[1], s.titles())
+		}
+	}
+}
+
+func TestAHospitalThatFailedWithItsPortHasNoPageAfterwards(t *testing.T) {
+	s := withHospitals(t, byHospital, 0, node)
+	began := s.window + 1
+	s.play(40, seen{deferred: true})
+	s.play(1, seen{clear: span(1, port-1)})
+	s.commit(s.tracker.Late(began, true, s.clearAlerts(slices.Concat(span(0, port), span(node, 1)))))
+	s.expectPages(2, "port region-0/node-0/port-0 47", "line line-960 0 tier=hospital")
+}
