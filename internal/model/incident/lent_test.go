@@ -4,9 +4,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/topology"
 )
 
 func TestALabelsPageTakesBackItsLinesAndItsPortsOthers(t *testing.T) {
@@ -83,4 +85,34 @@ func TestAHospitalThatFailedWithItsPortHasNoPageAfterwards(t *testing.T) {
 	s.play(1, seen{clear: span(1, port-1)})
 	s.commit(s.tracker.Late(began, true, s.clearAlerts(slices.Concat(span(0, port), span(node, 1)))))
 	s.expectPages(2, "port region-0/node-0/port-0 47", "line line-960 0 tier=hospital")
+}
+
+func TestALineThatIsMovedStaysInItsRulesPageAndDoesNotWidenIt(t *testing.T) {
+	s := labelTown(t, townRules)
+	s.play(8, seen{clear: span(4, 4)})
+	s.edit(s.epoch.Inventory, func(line uint32, at *topology.Place) bool {
+		if line == 4 {
+			at.Port = "p1"
+		}
+		return true
+	})
+	s.play(40, seen{clear: span(4, 4)})
+	s.expectPages(1, "port north/olt-0/p0 4 splitter=S1")
+}
+
+func TestALineThatStillWaitsIsNotFoundAfterwards(t *testing.T) {
+	for _, policy := range []string{byHospital, "ticket_after: 1h"} {
+		s := withHospitals(t, policy, 0)
+		play := s.play
+		if policy == byHospital {
+			play = s.plan(time.Hour, incident.Plan{UpTo: 10 * time.Minute})
+		}
+		play(8, seen{clear: span(0, 1)})
+		missed := s.window + 5
+		play(40, seen{deferred: true})
+		play(1, seen{clear: span(0, 1)})
+		if s.commit(s.tracker.Late(missed, true, s.clearAlerts(span(0, 1)))); len(s.saved) != 1 {
+			t.Errorf("with %s: %q", policy, s.titles())
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 // unrecorded returns the lines that are in no incident of a fault, and were in none at the time of their alerts.
 // An incident that nobody has heard of, since it is muted, counts only while their silence excused them.
+// It leaves out the lines that were down already, and are still spared.
 func (t *Tracker) unrecorded(lines lineset.Set) lineset.Set {
 	var unheard lineset.Set
 	for _, c := range t.cases {
@@ -20,7 +21,7 @@ func (t *Tracker) unrecorded(lines lineset.Set) lineset.Set {
 			unheard = unheard.Union(LinesOf(c.cohorts).In(t.history.off.lately.Word).In(lines.Word))
 		}
 	}
-	lines = lines.In(t.free).Union(unheard)
+	lines = lines.In(t.free).Without(t.onsets.through(t.source).In(t.spared.Word)).Union(unheard)
 	for _, c := range t.cases {
 		stood := c.Window <= t.source && (c.State == Open || t.source < c.Since)
 		switch {

@@ -78,6 +78,9 @@ func (t *Tracker) recordAll(lines, faults lineset.Set, silences []Silence) (chan
 			changes, lines = append(changes, t.record(own, "", c.PagedFor)...), lines.Without(own)
 		}
 	}
+	if held := t.heldBack.through(t.source).In(lines.Word); len(held) > 0 && t.severityOwed(lines, silences) != Critical {
+		lines = lines.Without(held) // Their tickets are yet to come.
+	}
 	if len(lines) > 0 {
 		changes = append(changes, t.record(lines, t.severityOwed(lines, silences), "")...)
 	}

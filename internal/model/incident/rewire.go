@@ -39,6 +39,10 @@ func (t *Tracker) follow(c *tracked) {
 	if own := places.of(c.site, 0); own.now == home.now {
 		home = own
 	}
+	if c.Ruled { // Its lines share a label, wherever they are. A wider place would ring.
+		t.settle(c, home.site, home.line)
+		return
+	}
 	away := lines.Where(func(line uint32) bool {
 		p := places.of(at(line), line)
 		return 2*p.now*t.topology.size(home.site) < home.now*t.topology.size(p.site)

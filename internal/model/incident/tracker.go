@@ -63,7 +63,7 @@ func Missed(w wire.Summary) bool { return w.Status == wire.Deferred && w.AllBlin
 //
 //  1. Lines that are well leave (lifecycle.go). Silenced lines, and the last few of a large incident, are regrouped (remnant.go).
 //     Power cuts take their lines (power.go), and lines whose causes are about to come are set aside (awaited.go).
-//     So are those under a brief silence (held.go). Once the rest are placed, those that meet the carrier's own rules get pages of their own (ruled.go).
+//     So are those under a brief silence (held.go). Once the rest are placed, those that meet the carrier's own rules get pages of their own (ruled.go, lent.go).
 //  2. The loose lines are counted by port, node and region, to find the widest places that have one cause (group.go).
 //     A line is loose if it has no incident, or if its onset is young and no page stands for it.
 //  3. Each such place's lines go to its incident (place.go).
