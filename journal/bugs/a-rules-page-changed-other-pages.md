@@ -33,3 +33,5 @@ Each has a test in `lent_test.go`, which failed before.
 
 **Cost.** Late alerts do not say when a fault began. So a hospital that fails after its port, and is repaired before it, all within one outage of the cluster, gets a ticket beside the port's page and no page of its own.
 A region's page does not count lines in rules' pages beyond those that are grouped with its own in one window.
+
+`BenchmarkAStormWith50000LinesThatPageAlone`, alternately on a busy machine, took 1.1, 2.2 and 1.8 s before, and 1.4, 1.6 and 1.6 s after.
