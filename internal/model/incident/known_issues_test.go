@@ -27,3 +27,11 @@ func TestKnownIssueASmallCutThatBeganInAnOutageOfTheClusterPassesForLostGasps(t 
 	s.play(100, both)
 	knownbug.Shows(t, len(s.heard()) == 0, "16 lines of two ports are cut, and the incidents are %q", s.titles())
 }
+
+// The port could page with its other nine lines. But it is by its own lines that a page ends, and takes new ones.
+func TestKnownIssueARulesPageEndsWhenItsPortNeedsItsLines(t *testing.T) {
+	s := withHospitals(t, byHospital, 0)
+	s.play(2, seen{clear: span(0, 1)})
+	s.play(2, seen{clear: span(0, 10)})
+	knownbug.Shows(t, !s.saved[0].Paging(), "the hospital is down, and the pages are %q", s.titles())
+}
