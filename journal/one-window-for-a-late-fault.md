@@ -6,8 +6,8 @@ So members that restarted, reconnected or lagged by different times each found a
 ## The rules
 
 1. **A sample keeps the window in which it was confirmed.** After a stop of any length, the next run reports on that window, and the fault is a late alert or in the addendum.
-2. **A clear fault that was found by late samples is repeated** until the cluster has alerted, or for a minute, after which no member takes those samples any more.
-   The repeats begin only once the cluster has decided the first window without an alert. So members that are equally late repeat nothing, and nor do those in an outage.
+2. **A clear fault that was found by late samples is repeated** until the cluster has alerted, or for six times as long as the samples were late. After a minute no member takes them any more, so that is the most.
+   The repeats begin only once the cluster has decided the first window without an alert. So members that are equally late repeat nothing, and nor do those in an outage: a member drops its repeats once its news is over three windows old.
    Members that have lost a relay are back within seconds, so they do not wait for that word.
 
 The alert comes in the window in which the majority's last member gets the samples. That is no later than it would if all were as late as that one.
@@ -33,4 +33,6 @@ Of 60 seeded committees with uneven lags, 16 failed before these rules and none 
 ## Left
 
 - A member that had the samples on time does not repeat them. If the majority needs both such members and late ones, a fault that is shorter than their difference is lost: `TestKnownIssueAShortFaultIsLostBetweenAPromptMemberAndALateOne`.
+- So is one that is shorter than the difference between two late members, if one is over six times as late as the other.
+- Two late members' own brief troubles still add up, if the second comes while the first is repeated: `TestKnownIssueBriefTroublesOfTwoLateMembersAddUp`. Only a report that dates its fault could tell them apart.
 - Weak faults are not repeated, nor those of a line whose last fault is still active. A restart forgets the repeats.

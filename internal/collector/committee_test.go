@@ -22,6 +22,8 @@ type member struct {
 	// It is off from one second until another, and its poller keeps what it cannot write.
 	offFrom, offUntil int
 	crashes           bool
+	// Its poller alone finds the link down from one second until another.
+	aloneFrom, aloneUntil int
 
 	waiting []polledRow
 	earlier []wire.Report // of its last run
@@ -44,6 +46,7 @@ func (m *member) play(t *testing.T, a *wire.Assignment, second int, down bool) {
 		m.bench = newBench(t, m.data, a)
 	}
 	if second%2 == 0 {
+		down = down || m.aloneFrom <= second && second < m.aloneUntil
 		m.waiting = append(m.waiting, polledRow{second, fmt.Sprintf("port,line=L0 oper_status=%d %d\n", pick(down, 2, 1), time.Now().UnixMilli())})
 	}
 	if m.offFrom <= second && second < m.offUntil {

@@ -78,6 +78,76 @@ func TestALinkThatIsReadBackBesideAnotherIsNotTakenForReplaced(t *testing.T) {
 	}
 }
 
+func TestAReplacedModemsLastWordMayFollowTheNewOnesFirst(t *testing.T) {
+	t.Parallel()
+	for _, last := range []string{"dying-gasp", "los"} {
+		t.Run(last, func(t *testing.T) {
+			inModemPlant(t, 0, nil, func(p *plant, set func(_, _ string), play func(...string) string) {
+				p.stop()
+				set("A", "up")
+				time.Sleep(time.Minute)
+				set("B", "up")
+				set("A", last)
+				time.Sleep(time.Hour)
+				p.data = p.t.TempDir()
+				p.restartAfter(0)
+				p.takeMetricConfig(modemConfig)
+				wantLetters(p.t, play("B"), `\?*\.+`)
+			})
+		})
+	}
+}
+
+func TestAPowerCutAfterAModemWasReplacedEndsLikeAnyOther(t *testing.T) {
+	inModemPlant(t, time.Minute, nil, func(p *plant, set func(_, _ string), play func(...string) string) {
+		set("A", "up")
+		play("A")
+		for _, serial := range [][2]string{{"A", "B"}, {"B", "B"}} {
+			set(serial[0], "dying-gasp")
+			play(serial[0])
+			set(serial[1], "up")
+			play(serial[1])
+			wantLetters(p.t, play(serial[1]), `\.+`)
+		}
+	})
+}
+
+func TestALinkWithNoCountersIsNotTakenForReplacedByOneThatHasThem(t *testing.T) {
+	t.Parallel()
+	for name, steps := range map[string][][2]string{"read back": {{"A", "up"}, {"B", "up"}}, "watched": nil} {
+		t.Run(name, func(t *testing.T) {
+			inModemPlant(t, time.Hour, steps, func(p *plant, set func(_, _ string), play func(...string) string) {
+				if steps == nil {
+					set("A", "up")
+					set("B", "up")
+				}
+				wantLetters(p.t, play("B"), `\?*\.+`)
+				set("A", "los")
+				wantLetters(p.t, play("B"), `A+`)
+				set("C", "up")
+				wantLetters(p.t, play("B", "C"), `[A?]+`)
+			})
+		})
+	}
+}
+
+func TestADeadLinkThatSeemedReplacedAlertsOnceItIsSentAgain(t *testing.T) {
+	inModemPlant(t, time.Hour, [][2]string{{"A", "up"}, {"A", "los"}, {"B", "up"}}, func(p *plant, set func(_, _ string), play func(...string) string) {
+		play("B")
+		set("A", "los")
+		set("B", "up")
+		wantLetters(p.t, play("B"), `A+`)
+	})
+}
+
+func TestASecondLinkThatBeginsDuringAFaultDoesNotEndIt(t *testing.T) {
+	inModemPlant(t, time.Hour, [][2]string{{"A", "up"}, {"A", "los"}}, func(p *plant, set func(_, _ string), play func(...string) string) {
+		wantLetters(p.t, play(), `\?*A+\?*`)
+		set("B", "up")
+		wantLetters(p.t, play("B"), `[A?]+`)
+	})
+}
+
 // Its series is dropped a day after it was replaced, and each new line has the past read again.
 func TestAReplacedStateIsNotRevivedOnceItHasBeenDropped(t *testing.T) {
 	lengthy.Test(t)

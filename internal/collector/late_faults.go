@@ -7,11 +7,16 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/memory"
 	"github.com/quorvet/quorvet/internal/collector/relayed"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // The members of a committee get late samples at different times: their feeds lag unevenly, or they come back to a poller or a relay one by one.
 // A short fault would then count in one window for some and in a later one for others, and have a majority in neither.
 // So the first to find it repeat it until the cluster has alerted, or no other member can still get its samples.
+
+// lagSpread is how many times later than this member another is taken to be, at most. A repeat adds up with any trouble that another member
+// has on its own path meanwhile, so a feed that is only a little late must not earn a whole minute of them.
+const lagSpread = 6
 
 // A lateFault is a clear fault that other members may have yet to find.
 type lateFault struct {
@@ -29,7 +34,7 @@ func (c *Collector) repeatLateFaultsLocked(window int64, values []float64, retur
 	for name, fault := range c.lateFaults {
 		line, tested := c.lineTable.index[name]
 		switch {
-		case !tested, window > fault.through, news.Told && news.Faulty.Has(uint32(line)):
+		case fault.onceDecided != 0 && c.inOutage(window, news), !tested, window > fault.through, news.Told && news.Faulty.Has(uint32(line)):
 			delete(c.lateFaults, name)
 		case news.Window >= fault.onceDecided && !memory.ClearFault(found[line]) && c.detector.Cause(line) == "":
 			values[line] = fault.p
@@ -54,8 +59,8 @@ func (c *Collector) noteLateFaultLocked(window int64, line int, p float64, retur
 	case !known:
 		fault.onceDecided = window
 	}
-	if news.Told && c.detector.FoundLate(line) {
-		fault.through = window + c.windowsIn(detect.MaxDelay)
+	if late := c.detector.FoundLate(line); news.Told && late > 0 && !c.inOutage(window, news) {
+		fault.through = max(fault.through, window+c.windowsIn(min(lagSpread*late, detect.MaxDelay)))
 	}
 	if fault.through <= window {
 		return
@@ -65,6 +70,13 @@ func (c *Collector) noteLateFaultLocked(window int64, line int, p float64, retur
 	}
 	fault.p = p
 	c.lateFaults[name] = fault
+}
+
+// inOutage reports whether the cluster's news has fallen behind. A fault's window is then decided afterwards, by a late alert that may be over
+// before any news tells of it. So the next news cannot show that the fault was missed.
+func (c *Collector) inOutage(window int64, news *memory.News) bool {
+	const decidedWithin = 2
+	return window-news.Window > decidedWithin+c.windowsIn(wire.StatusDelay)
 }
 
 // windowsIn rounds up.

@@ -19,6 +19,8 @@ const (
 	fewBeats = 2
 	// settledAfter lets the members come to the same view first.
 	settledAfter = 5 * time.Minute
+	// lastWord is how far apart the words of one event may come: an old modem's last and a new one's first, or the states that begin a subscription.
+	lastWord = 5 * time.Second
 )
 
 func (h *shelf) reviewReplaced(l *line, now second) {
@@ -63,15 +65,16 @@ func (h *shelf) review(alike []*series, polls *polledLabels, now second) {
 	}
 }
 
-// follows reports whether a series began after another's last change, and has the later value. If they ran side by side, they are two links.
+// follows reports whether a series began well after another, and about when that last changed or later. If they ran side by side, they are two links.
 func (h *shelf) follows(next, old *series, alike []*series) bool {
 	changed, its := old.values[old.newest()].at, next.values[next.newest()].at
-	if its < changed || its == changed && next.born <= old.born { // A device's own stamp is the same under all labels.
-		return false
-	}
 	rest := h.identity(next).Rest
-	return rest == h.identity(old).Rest || !slices.ContainsFunc(alike, func(s *series) bool {
-		return !s.replaced && s.born < secondOf(time.Duration(changed)) && h.identity(s).Rest == rest
+	if rest == h.identity(old).Rest { // A device's own stamp is the same by all pollers.
+		return its > changed || its == changed && next.born > old.born
+	}
+	ended := changed - int64(lastWord)
+	return next.born.since(old.born) > lastWord && its >= ended && !slices.ContainsFunc(alike, func(s *series) bool {
+		return !s.replaced && s.born < secondOf(time.Duration(ended)) && h.identity(s).Rest == rest
 	})
 }
 

@@ -13,3 +13,5 @@ To date every series by its own stamp was rejected. A subscription begins with a
 **Tests.** `TestAReplacedModemsStateThatIsReadBackHidesNoCutAndRaisesNoAlert`, `TestALinkThatIsReadBackBesideAnotherIsNotTakenForReplaced`.
 
 **Cost.** Two links may differ only in a label that no profile names. A dead one with no counters then passes for replaced, if all that is read of the other is later than its failure.
+
+The rule was too wide, and has been [narrowed](vf-second-link-taken-for-replaced.md).

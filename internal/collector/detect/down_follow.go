@@ -185,7 +185,7 @@ func (d *Detector) witnessesOf(line int, down *downtime, end int64) []witness {
 	witnesses := d.scratch.down.witnesses[:0]
 	for _, r := range d.index[line].refs {
 		m, o := d.bound(r)
-		if disowned := o.unsure() || o.rare().swapped; disowned || m.config.Measures == profile.Cause {
+		if disowned := o.unsure() || o.rare().swapped || o.rare().Replaced; disowned || m.config.Measures == profile.Cause {
 			continue
 		}
 		witnesses = append(witnesses, witness{m: m, series: r})

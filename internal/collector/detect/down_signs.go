@@ -184,7 +184,7 @@ func (s *lineSigns) noteStopped(w *witness, now int64) {
 		s.upAt = max(s.upAt, w.wellAt)
 	}
 	s.unpolled = s.unpolled || w.m.role != noRole || w.interval == 0
-	if o := &w.m.bindings[w.series.slot]; w.m.role == linkState && o.onChange(w.m) && !o.rare().Replaced {
+	if o := &w.m.bindings[w.series.slot]; w.m.role == linkState && o.onChange(w.m) {
 		s.stateAwaited = true
 	}
 	if w.m.role == noRole || now >= w.until+slowestCause {

@@ -271,6 +271,9 @@ func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness)
 	} else if s.Value == last.Value && gap > 0 {
 		own.countRepeat(last, gap)
 	}
+	if s.Time > last.Time {
+		d.noteReadBack(r, last.Time == 0, freshness)
+	}
 	o.note(s, at)
 	d.forecast.void(int(o.Line))
 	return result

@@ -41,15 +41,21 @@ func (s *series) noteLate(tested *series, at *moment) {
 // alertsLate reports whether a series alerts, in the window with some end, after a feed has brought it late samples.
 // The collector's own probes are no feed: no other member gets them.
 func (s *series) alertsLate(end int64) bool {
-	if !s.tookLate || s.Paced {
+	if s.missedBy == 0 || s.Paced {
 		return false
 	}
 	return s.P > 0 && s.P <= alertAt || s.late.end == end && s.late.p <= alertAt
 }
 
-// FoundLate reports whether a line's alert in the last window may rest on samples that had missed their own.
-func (d *Detector) FoundLate(line int) bool {
-	return line < len(d.verdicts.lines) && d.verdicts.lines[line].foundLate
+// lateStep is the unit in which a byte holds any delay up to MaxDelay.
+const lateStep = int64(time.Second / 4)
+
+// FoundLate returns by how much the samples behind a line's alert in the last window may have missed their own, or 0.
+func (d *Detector) FoundLate(line int) time.Duration {
+	if line >= len(d.verdicts.lines) {
+		return 0
+	}
+	return time.Duration(int64(d.verdicts.lines[line].foundLate) * lateStep)
 }
 
 // step tests one window's samples, which are in time order, and learns from them.
@@ -68,7 +74,9 @@ func (s *series) step(m *metric, samples []sample, at *moment, buffers *scratch)
 	for len(samples) > 0 && at.timeOf(samples[0]) < s.numberedAt>>at.shift<<at.shift {
 		samples = samples[1:]
 	}
-	s.tookLate = len(samples) > 0 && at.timeOf(samples[0]) < at.start
+	if s.missedBy = 0; len(samples) > 0 && at.timeOf(samples[0]) < at.start {
+		s.missedBy = uint8(min((at.start-at.timeOf(samples[0])+lateStep-1)/lateStep, math.MaxUint8))
+	}
 	old := 0
 	for old < len(samples) && r.LastTime != 0 && at.timeOf(samples[old]) <= r.LastTime {
 		old++

@@ -59,6 +59,8 @@ type rarities struct {
 	Settled int64
 	// Replaced says that the state goes on under other labels, and Rivalled that it may: see series_replaced.go.
 	Replaced, Rivalled bool
+	// OnlyReadBack says that the collector was not there when the state was sent, nor when any sibling began.
+	OnlyReadBack bool
 	// Summed says that the series has been added up from deltas.
 	Summed bool
 	// swapped says that it may have changed numbers with a sibling: see series_renumber.go.

@@ -3,20 +3,24 @@ package detect
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
 // A state that is sent on change never stops, so its own samples cannot show whether a series under other labels
 // replaces it or runs beside it. Its line's polled metrics can: it is replaced once one of them has had the same change of labels.
-// A collector that reads old states back has not seen that change. It goes by the labels that are polled now, as a relay does.
+// A collector that reads old states back has not seen that change. For those alone it goes by the labels that are polled now, as a relay does.
+
+// lastWord is how far apart the words of one event may come: an old modem's last and a new one's first, or the states that begin a subscription.
+const lastWord = int64(5 * time.Second)
 
 // reviewReplaced follows each window, for such a state that has siblings.
 func (d *Detector) reviewReplaced(r ref, siblings []ref) {
 	m, o := d.bound(r)
 	heir := slices.IndexFunc(siblings, func(other ref) bool {
 		its := &m.bindings[other.slot]
-		return other != r && its.Source.Part == o.Source.Part && (d.sawRelabelling(r, its) || d.pollsOnlySuccessor(r, its))
+		return other != r && its.Source.Part == o.Source.Part && (d.sawRelabelling(r, its) || d.seemsReplaced(r, its))
 	})
 	if heir < 0 && o.rare().Replaced && d.staysReplaced(r, siblings) {
 		return
@@ -32,8 +36,11 @@ func (d *Detector) reviewReplaced(r ref, siblings []ref) {
 	if s.Reach >= justReached { // So a link that is down under its new labels is no unused port.
 		next.Reach = reached
 	}
+	reach := s.Reach
 	s.forget()
-	s.Retired = true
+	if s.Retired = true; o.rare().OnlyReadBack { // It may be another link after all, and must alert if it is sent as down again.
+		s.Reach = reach
+	}
 }
 
 // awaitsReview reports whether a state was read back in the window with some start, and is about to be found replaced or rivalled.
@@ -49,7 +56,7 @@ func (d *Detector) awaitsReview(r ref, start int64) bool {
 	siblings, _ := d.siblings(int(o.Line), MetricID(r.metric))
 	return d.rivalled(r, siblings) || slices.ContainsFunc(siblings, func(other ref) bool {
 		its := &m.bindings[other.slot]
-		return other != r && its.Source.Part == o.Source.Part && d.pollsOnlySuccessor(r, its)
+		return other != r && its.Source.Part == o.Source.Part && d.seemsReplaced(r, its)
 	})
 }
 
@@ -62,11 +69,31 @@ func (d *Detector) sawRelabelling(r ref, sibling *binding) bool {
 	})
 }
 
-// pollsOnlySuccessor reports whether a sibling began with a state's last sample or after it, and the line is polled under its labels alone.
-// Had the two run side by side, they would be two links, and one that is down may well have no counters.
-func (d *Detector) pollsOnlySuccessor(r ref, sibling *binding) bool {
+// seemsReplaced reports whether a failed state that was read back has a successor: a sibling that began well after it, and about
+// when it ended or later. Had the two run side by side, they would be two links, and one that is down may well have no counters.
+// A state that is up is never guessed to be replaced. It does no harm, and must alert if it fails.
+func (d *Detector) seemsReplaced(r ref, sibling *binding) bool {
 	m, o := d.bound(r)
-	if !o.onChange(m) || min(sibling.Began, sibling.Source.Newest.Time) < o.Source.Newest.Time {
+	isUp := m.role == linkState && m.failure(o.Source.Newest.Value) == 0
+	follows := sibling.earliest() > o.earliest()+lastWord && sibling.earliest() >= o.Source.Newest.Time-lastWord
+	return !isUp && follows && d.pollsOnlySibling(r, sibling)
+}
+
+// mayBeReplaced reports whether a sibling that could be the successor of a state that was read back contradicts it.
+func (d *Detector) mayBeReplaced(r, sibling ref) bool {
+	m, o := d.bound(r)
+	its := &m.bindings[sibling.slot]
+	follows := sibling != r && its.Source.Part == o.Source.Part && its.earliest() >= o.Source.Newest.Time
+	return follows && d.pollsOnlySibling(r, its) && d.contradicts(r, sibling)
+}
+
+// earliest returns the time of a state's oldest known sample. One that is old when it comes begins in the window that is open then.
+func (o *binding) earliest() int64 { return min(o.Began, o.Source.Newest.Time) }
+
+// pollsOnlySibling reports whether a state was read back, and its line is polled under a sibling's labels alone.
+func (d *Detector) pollsOnlySibling(r ref, sibling *binding) bool {
+	m, o := d.bound(r)
+	if !o.rare().OnlyReadBack || !o.onChange(m) {
 		return false
 	}
 	from, to := o.Source.Rest, sibling.Source.Rest
@@ -77,6 +104,26 @@ func (d *Detector) pollsOnlySuccessor(r ref, sibling *binding) bool {
 		}
 	}
 	return from != to
+}
+
+// noteReadBack takes a state's sample that is newer than its last. What a collector has watched itself leaves it nothing to guess:
+// a state that is sent is in use, and a sibling that begins now replaces it only if the polls are seen to change too.
+func (d *Detector) noteReadBack(r ref, first bool, freshness stream.Freshness) {
+	m, o := d.bound(r)
+	if freshness != stream.Fresh {
+		o.editRare().OnlyReadBack = o.rare().OnlyReadBack || first
+		return
+	}
+	o.editRare().OnlyReadBack, o.editRare().Replaced = false, false
+	if !first || !o.sibling {
+		return
+	}
+	siblings, _ := d.siblings(int(o.Line), MetricID(r.metric))
+	for _, other := range siblings {
+		if its := &m.bindings[other.slot]; its.Source.Part == o.Source.Part && !its.rare().Replaced {
+			its.editRare().OnlyReadBack = false
+		}
+	}
 }
 
 // polledWith reports whether some polled metric of a state's line has a label with some value.
@@ -106,6 +153,9 @@ func (d *Detector) staysReplaced(r ref, siblings []ref) bool {
 // It may be another port, or this link after changes of labels that nothing else has had. So a last one that has only been down
 // may be unused or a fault, and one that is up while this one is down may be a backup or a repair.
 func (d *Detector) rivalled(r ref, siblings []ref) bool {
+	if slices.ContainsFunc(siblings, func(other ref) bool { return d.mayBeReplaced(r, other) }) {
+		return true
+	}
 	m, o := d.bound(r)
 	alike := make([]ref, 0, 8)
 	for _, other := range siblings {
@@ -122,9 +172,14 @@ func (d *Detector) rivalled(r ref, siblings []ref) bool {
 		}
 	}
 	last := alike[len(alike)-1]
+	return last != r && d.contradicts(r, last)
+}
+
+// contradicts reports whether a later sibling says otherwise than a state does, and that has not been accepted.
+func (d *Detector) contradicts(r, last ref) bool {
+	m, o := d.bound(r)
 	its := &m.bindings[last.slot]
-	accepted := its.rare().Settled >= min(its.Began, its.Source.Newest.Time)
-	if last == r || accepted || !o.onChange(m) {
+	if accepted := its.rare().Settled >= its.earliest(); accepted || !o.onChange(m) {
 		return false
 	}
 	if m.role == linkState && m.failure(o.Source.Newest.Value) > 0 {

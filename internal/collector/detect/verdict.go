@@ -30,7 +30,7 @@ type verdict struct {
 
 	restsUntil int64 // see verdict_rest.go
 
-	foundLate bool // see Detector.FoundLate
+	foundLate uint8 // in lateSteps: see Detector.FoundLate
 
 	// several says that the line is in verdicts.others.
 	several bool
@@ -138,7 +138,9 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		return
 	}
 	to.noteSent(id, m, s, end)
-	to.foundLate = to.foundLate || s.alertsLate(end)
+	if s.alertsLate(end) {
+		to.foundLate = max(to.foundLate, s.missedBy)
+	}
 	if s.late.end == end {
 		v.count(line, cause{s.late.p, id, s.late.value, s.late.expected})
 	}

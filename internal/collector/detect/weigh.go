@@ -61,7 +61,7 @@ type series struct {
 	Told      bool    // P has been a window's verdict
 	Withheld  bool    // it may be faulty, but it is too early to say
 	Skipped   uint8   // windows in a row whose samples gave no value
-	tookLate  bool    // some of its last samples had missed their window
+	missedBy  uint8   // how long before their window its last samples began, in lateSteps
 	// Value and Expected are what the check with the least p-value saw, and what it looked for.
 	Value, Expected float64
 	// HeldSince is when the series began to alert, or 0 if it is not alerting.
