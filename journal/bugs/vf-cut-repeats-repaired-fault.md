@@ -9,3 +9,4 @@ A tester found `vf-cut-repeats-repaired-fault` and `vf-lone-glitches-add-up`. Bo
 **Left.** The second fix only narrows the bug. Feeds that are 10 s late have it in full: `TestKnownIssueBriefTroublesOfTwoLateMembersAddUp`. The repeats stay, since without them short faults are lost wherever lags are uneven.
 
 **Cost.** A short fault is lost if the majority needs two members whose lags differ over sixfold, or if lags are uneven during an outage.
+`BenchmarkFibre/poll=10s/off=false` took 17.8, 17.6 and 7.8 ms before, and 7.5, 8.4 and 8.1 ms after, in turns. The machine was too busy to show a small change.
