@@ -54,6 +54,18 @@ func TestALineThatHasHungUpStaysOffThroughAMove(t *testing.T) {
 			}
 		})
 	}
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchKeeping(t, "", worked("link_up"))
+		b.tell(troubleOf(nil, l3))
+		b.answering(whileOff...)
+		if !endsOff(b.feedLevels(10, up, down), 3) {
+			t.Fatal("the line is not off")
+		}
+		b.tell(troubleOf(l3, nil))
+		if got := story(b.feedLevels(10, up, down), 3); got[len(got)-1] != 'A' {
+			t.Errorf("once its last collectors have found it faulty, it reads %s", got)
+		}
+	})
 }
 
 func TestALineThatHasLostItsSignalAlertsFromItsFirstPollsUnlessOthersHadItAsUnused(t *testing.T) {

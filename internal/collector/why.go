@@ -121,13 +121,13 @@ func (c *Collector) keepReasons() {
 			}
 			continue
 		}
-		levels := c.detector.Why(v.line)
+		levels, cause := c.detector.Why(v.line), c.detector.AlertCause(v.line)
 		if len(levels) > 0 && levels[0].Metric == probe.SuccessMetric && c.reasons.slowed[r.lineTable.lines[v.line]] {
 			levels = slices.Insert(levels, 0, levels[0])
 			levels[0].Metric = slowedProbe
 		}
 		for _, l := range levels[:min(len(levels), wire.MaxReasons)] {
-			found = append(found, wire.LineReason{Line: r.lineTable.lines[v.line], Reason: wire.Reason{Metric: wire.MetricName(l.Metric), Value: l.Now, Expected: l.Usual, Cause: c.detector.Cause(v.line)}})
+			found = append(found, wire.LineReason{Line: r.lineTable.lines[v.line], Reason: wire.Reason{Metric: wire.MetricName(l.Metric), Value: l.Now, Expected: l.Usual, Cause: cause}})
 		}
 	}
 	c.reasons.mu.Lock()

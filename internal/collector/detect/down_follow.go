@@ -154,7 +154,7 @@ func (d *Detector) followPoll(o *downtime, witnesses []witness, poll []event, s 
 		if w == nil {
 			news = news || d.metrics[e.series.metric].config.Measures == profile.Cause
 		} else if e.at > w.at {
-			news, w.until = w.take(e.at, e.value, s) || news || w.until <= now, max(w.until, end)
+			news, w.until = w.take(e.at, d.unblanked(w, e.value), s) || news || w.until <= now, max(w.until, end)
 		}
 	}
 	if !news {
@@ -169,6 +169,16 @@ func (d *Detector) followPoll(o *downtime, witnesses []witness, poll []event, s 
 	}
 	o.follow(s, now)
 	s.stirred, s.linkCameUp = false, false
+}
+
+// unblanked returns a value as the witness's series would take it. A signal's 0 may be no reading, which is no sign of life.
+func (d *Detector) unblanked(w *witness, value float64) float64 {
+	if value != 0 || !w.m.isLevel() || !w.m.isSignal() {
+		return value
+	}
+	trial, values := *w.m.series.read(int(w.series.slot), &d.scratch.series), [1]float64{}
+	trial.blankZeros(w.m, values[:])
+	return values[0]
 }
 
 func witnessOf(witnesses []witness, series ref) *witness {
@@ -191,6 +201,9 @@ func (d *Detector) witnessesOf(line int, down *downtime, end int64) []witness {
 		witnesses = append(witnesses, witness{m: m, series: r})
 		w := &witnesses[len(witnesses)-1]
 		w.read(down.At == 0)
+		if value := d.unblanked(w, w.value); value != w.value && w.at != 0 {
+			w.value, w.dead, w.wellAt = value, true, 0
+		}
 		if w.dead && m.role != noRole && down.hasOutlived(w.at) {
 			w.value, w.dead, w.until = m.working(), false, min(w.until, down.At)
 		}

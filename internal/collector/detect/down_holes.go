@@ -122,6 +122,9 @@ func (s *series) stepAround(h holes, m *metric, samples []sample, at *moment, bu
 		if m.status && s.Passed && at.timeOf(tested[len(tested)-1]) > last { // Its way back from a code that it never tested is no step.
 			r.LastValue = tested[0].value
 		}
+		if s.Passed && m.role != noRole && m.showsDown(s.PassedValue) { // Its trouble may be more than the hole's, so only an answer shows that it is over.
+			s.unwatched = true
+		}
 		s.skipRateAcross(h, m, at.timeOf(tested[len(tested)-1]))
 		s.step(m, tested, at, buffers)
 		if r.LastTime != last {

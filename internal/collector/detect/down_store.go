@@ -61,6 +61,18 @@ func (d *Detector) InheritOff(line int, said wire.Cause) {
 	}
 }
 
+// DisinheritOff undoes InheritOff, for a line whose last collectors have found a fault since.
+func (d *Detector) DisinheritOff(line int) {
+	if o := d.downtimeOf(line); o == nil || o.Handed == "" {
+		return
+	}
+	o := d.editDowntime(line)
+	o.Handed, o.HandedAt = "", 0
+	if o.Proof == ofSession && !o.hasOpenWord(d.buffer.length) { // It was never off here, so it gets no time to start.
+		o.Holes = slices.DeleteFunc(o.Holes, func(one hole) bool { return one.Kind == unpowered && one.Until == stillOpen })
+	}
+}
+
 // editDowntime returns a line's, for a change between two windows.
 func (d *Detector) editDowntime(line int) *downtime {
 	d.downtimes = extended(d.downtimes, len(d.lines))

@@ -201,7 +201,12 @@ func (o *downtime) whilePolled(w *word, cause wire.Cause, m *metric, s *lineSign
 	linkUp, mayLinger := s.lastAskedAt >= o.DownAt, now < o.DownAt+lingering
 	ownStateIsDown := s.anyLink(func(link *witness) bool { return link.dead && link.m.isOwnState(m) }) // No other link can then speak for the modem.
 	showsLife := s.answeredAt > o.DownAt || linkUp && !mayLinger && !ownStateIsDown
+	// After a short outage, probes are answered before the next poll can show the link up, and tell the cause.
+	modemWasDown := ownStateIsDown || s.linkDown && !linkUp
+	pollIsDue := w.ChangedAt == 0 && now <= o.DownAt+w.Every+w.Every/2
 	switch {
+	case showsLife && modemWasDown && pollIsDue:
+		return wire.CauseAwaited
 	case showsLife:
 		return ""
 	case w.interrupted(o.DownAt, now, s.window):

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -35,6 +36,36 @@ func (d *Detector) Cause(line int) wire.Cause {
 		return o.Cause
 	}
 	return ""
+}
+
+// AlertCause is Cause for a line that alerts. A modem without power may show any light, and has no traffic.
+// So a fault of those awaits the first poll since of a state that can say why.
+func (d *Detector) AlertCause(line int) wire.Cause {
+	if cause := d.Cause(line); cause != "" || !d.levelAwaitsState(line) {
+		return cause
+	}
+	return wire.CauseAwaited
+}
+
+func (d *Detector) levelAwaitsState(line int) bool {
+	down, v := cmp.Or(d.downtimeOf(line), &noDowntime), &d.verdicts
+	hasPolledWord := slices.ContainsFunc(down.Words, func(w word) bool { return w.polled() })
+	if !hasPolledWord && !d.declaresCauses(line) || line >= len(v.p) || !(v.p[line] < 1) || v.lines[line].series.slot < 0 {
+		return false
+	}
+	d.Learn()
+	m, s, _ := d.view(v.lines[line].series)
+	if fallsWithPower := m.isSignal() || m.volume && !m.errors(); !m.isLevel() || !fallsWithPower || s.WellAt == 0 {
+		return false
+	}
+	// A state that was walked beside the level's first bad poll has had its say.
+	fell := s.WellAt + max(int64(s.Reader.Interval)-d.buffer.length, int64(s.Reader.Interval/2))
+	end := (d.buffer.closed + 1) * d.buffer.length
+	signs := lineSigns{now: end - 1}
+	return slices.ContainsFunc(d.witnessesOf(line, down, end), func(w witness) bool {
+		polled := !w.m.bindings[w.series.slot].onChange(w.m)
+		return polled && (hasPolledWord || w.m.config.Causes.Any()) && signs.awaits(&w, fell)
+	})
 }
 
 // HungUp reports whether a line was off in the last window only because its modem ended its session.

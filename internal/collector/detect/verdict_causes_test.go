@@ -63,7 +63,7 @@ func tellCauses(story string, pollers ...causePoller) string {
 		case math.IsNaN(p):
 			mark = '?'
 		case p < 1e-7:
-			mark = map[wire.Cause]byte{"": 'A', wire.SignalLost: 'S', wire.CauseAwaited: 'w'}[d.Cause(0)]
+			mark = map[wire.Cause]byte{"": 'A', wire.SignalLost: 'S', wire.CauseAwaited: 'w'}[d.AlertCause(0)]
 		}
 		marks = append(marks, mark)
 	}

@@ -183,6 +183,9 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 	}
 	l.well = news.Well(position) && !off && news.Window >= l.offIn
 	faulty, blind := news.Faulty.Has(uint32(position)), news.Blind.Has(uint32(position))
+	if faulty { // It has come back since its anchors said that it was off.
+		m.detector.DisinheritOff(position)
+	}
 	covered := news.Told && news.Window >= l.since-1
 	if l.restarted && !l.reconfigured && (l.clear || covered && news.Well(position)) {
 		return true

@@ -90,7 +90,7 @@ func (r *Recording) observe(number int64) error {
 func (r *Recording) WarmingUp(line int) bool { return r.detector.WarmingUp(line) > 0 }
 
 // Cause returns why a line was down in the last window, if its equipment has said so or is about to.
-func (r *Recording) Cause(line int) wire.Cause { return r.detector.Cause(line) }
+func (r *Recording) Cause(line int) wire.Cause { return r.detector.AlertCause(line) }
 
 // HungUp reports whether a line was off in the last window only because its modem ended its session.
 func (r *Recording) HungUp(line int) bool { return r.detector.HungUp(line) }

@@ -1,0 +1,72 @@
+package detect_test
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+func TestALineThatIsNeverAnsweredAgainIsNotHealthyOnceItsPowerIsBack(t *testing.T) {
+	for _, every := range []int{1, 2, 3, 6, 12} {
+		got := tellCauses("uxxxxppppppppppxxxxxxxxxxxxxxxxxxxx", polledAs(ztePhase.metric, 30, "upx", 4, 5, 4), polledAs("probe_success", every, "upx", 1, 0, 0))
+		if !regexp.MustCompile(`^[^o]+o+\?*A[A.]*A$`).MatchString(got) {
+			t.Errorf("with a ping every %d windows: %s", every, got)
+		}
+	}
+}
+
+func TestAShortPowerCutAwaitsItsCauseThoughItsPingsAreBack(t *testing.T) {
+	if got := tellCauses("UPUUU", huaweiUp, huaweiWhy, quickPings); !regexp.MustCompile(`^\.{6}w+o?\.+$`).MatchString(got) {
+		t.Error(got)
+	}
+}
+
+func TestALevelThatFallsAwaitsOnePollOfASlowerState(t *testing.T) {
+	phase := polledAs(ztePhase.metric, 30, "upx", 4, 5, 4)
+	huawei := []causePoller{polledAs(huaweiUp.metric, 30, "upx", 1, 2, 1), polledAs(huaweiWhy.metric, 30, "upx", 2, 13, 2)}
+	for _, states := range [][]causePoller{{phase}, huawei} {
+		for _, dark := range []float64{0, -35, -99} {
+			pollers := append([]causePoller{polledAs("rx_power_dbm", 6, "upx", -17, dark, dark)}, states...)
+			for story, want := range map[string]string{"upppppppp": `^\.+w+o+$`, "uxxxxxxxx": `^\.+w+A{21}$`} {
+				if got := tellCauses(story, pollers...); !regexp.MustCompile(want).MatchString(got) {
+					t.Errorf("%s, with a light of %g: %s, want %s", states[0].metric, dark, got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestALightOfZeroIsNoSignOfLifeBesideALastCause(t *testing.T) {
+	got := tellCauses("UPPPPPPUUU", polledAs("rx_power_dbm", 6, "UP", -17, 0), huaweiWhy)
+	if !regexp.MustCompile(`^\.+w*o+\??\.+$`).MatchString(got) {
+		t.Error(got)
+	}
+}
+
+func TestKnownIssueAYoungFlagLearnsItsFaultIfAnotherLinesFellEarly(t *testing.T) {
+	const lines, first = 100, 18_000_000
+	d := detect.New(detect.Config{}, 10*time.Second)
+	for line := range lines {
+		d.AddLine(fmt.Sprint("L", line))
+	}
+	streams, p := slices.Repeat([]detect.Stream{{Metric: "wan_ok"}}, lines), 0.0
+	for poll := range 120 {
+		for line := range lines {
+			fallen := line == 0 && poll >= 45 || line == 1 && poll >= 12
+			d.Take(line, &streams[line], detect.Sample{Time: time.Unix(int64(10*(first+poll)), 0), Value: pickOf(fallen, 0, 1)})
+		}
+		p = d.Close(int64(first + poll))[0]
+	}
+	knownbug.Shows(t, p > 1e-3, "75 polls after its flag fell, the line has p = %g", p)
+}
+
+func TestKnownIssueNothingAwaitsAStateThatGivesCausesOnlyAsUndeclaredWords(t *testing.T) {
+	got := tellCauses("uppp", wordedONU, quickPings)
+	knownbug.Shows(t, strings.Contains(got, "A"), "a power cut's pings alert with no cause awaited: %s", got)
+}
