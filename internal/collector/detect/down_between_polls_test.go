@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestALineThatIsNeverAnsweredAgainIsNotHealthyOnceItsPowerIsBack(t *testing.T) {
@@ -69,4 +71,26 @@ func TestKnownIssueAYoungFlagLearnsItsFaultIfAnotherLinesFellEarly(t *testing.T)
 func TestKnownIssueNothingAwaitsAStateThatGivesCausesOnlyAsUndeclaredWords(t *testing.T) {
 	got := tellCauses("uppp", wordedONU, quickPings)
 	knownbug.Shows(t, strings.Contains(got, "A"), "a power cut's pings alert with no cause awaited: %s", got)
+}
+
+// A relay gives a line's new collectors its last minutes, too late for their tests.
+func TestALastCauseThatChangedInABacklogCountsOnlyIfItsLineHasNotAnsweredSince(t *testing.T) {
+	const first, gasp, joined = 18_000_000, 5, 20
+	for _, cameBack := range []bool{false, true} {
+		d := detect.New(must.Get(detect.ParseConfig([]byte("version: 1"))), 10*time.Second)
+		d.SetLines([]string{"L"})
+		d.Close(first + joined - 1)
+		why, pings := &detect.Stream{Metric: huaweiWhy.metric}, &detect.Stream{Metric: "probe_success"}
+		for w := range 2 * joined {
+			at, answers := time.Unix(int64(10*(first+w)), 0), w < gasp || cameBack && w >= 7 && w < 10
+			d.Take(0, why, detect.Sample{Time: at, Value: pickOf(w < gasp, 2, 13)})
+			d.Take(0, pings, detect.Sample{Time: at, Value: pickOf(answers, 1, 0)})
+			if w >= joined {
+				d.Close(int64(first + w))
+			}
+		}
+		if off := d.Cause(0) == wire.PowerLost; off == cameBack {
+			t.Errorf("it came back: %t, and is off: %t", cameBack, off)
+		}
+	}
 }

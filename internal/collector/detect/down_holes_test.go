@@ -74,3 +74,23 @@ func TestACauseThatIsSentOnceCountsHoweverLateUnlessItsLineHasWorkedSince(t *tes
 		b.sighted(3, constant(1))
 	}
 }
+
+// Version 11 saved only the series, which do not say whether a last-down cause changed as the pings stopped.
+func TestAnUpgradeInAPowerCutAlertsNoLineThatHasOnlyPingsAndALastCause(t *testing.T) {
+	b := newBench(t, 1, Config{})
+	b.metric = "probe_success"
+	poll := func(answered, cause float64) float64 {
+		b.Take(0, &Stream{Metric: "hwGponDeviceOntControlLastDownCause"}, Sample{Time: timeOf(10 * b.window), Value: cause})
+		return b.next(constant(answered))[0]
+	}
+	for window := range 70 {
+		poll(oneIf(window < 60), 2+11*oneIf(window >= 60))
+	}
+	b.Learn()
+	b.loadDowntimes(nil)
+	for window := range 30 {
+		if p := poll(0, 13); !math.IsNaN(p) {
+			t.Fatalf("%d windows after the upgrade, it has p = %g", window, p)
+		}
+	}
+}

@@ -150,11 +150,27 @@ func (d *Detector) loadDowntimes(saved map[int]downtime) {
 		}
 		for slot, s := range m.series.all {
 			if s.Reader.LastTime != 0 {
-				o := d.editDowntime(int(m.bindings[slot].Line))
-				o.Words = append(o.Words, lastWordOf(m, s))
+				line, w := int(m.bindings[slot].Line), lastWordOf(m, s)
+				if d.onlyProbesFailed(line) { // Nothing says whether it changed as they did, so it proves neither a fault nor a loss of power.
+					w.Polls = 0
+				}
+				o := d.editDowntime(line)
+				o.Words = append(o.Words, w)
 			}
 		}
 	}
+}
+
+// onlyProbesFailed reports whether a line has no link, and its probes failed when they were saved.
+func (d *Detector) onlyProbesFailed(line int) (failed bool) {
+	for _, r := range d.index[line].refs {
+		m := d.metrics[r.metric]
+		if m.role == linkState {
+			return false
+		}
+		failed = failed || m.role != noRole && m.showsDown(peek(m.series.packed(int(r.slot)), &layout.Reader.LastValue))
+	}
+	return failed
 }
 
 func lastWordOf(m *metric, s *series) word {

@@ -176,7 +176,9 @@ func (o *downtime) testimonyOf(w *word, m *metric, s *lineSigns, now int64) test
 		t.weight = saidOnce
 	}
 	// A collector that starts during an outage has not seen the cause while the line was up. It learns only now that it is polled.
-	unchangingPolls := !w.polled() && w.Heard > 1 && w.ChangedAt == 0
+	// A change in a backlog may be of an earlier outage.
+	changed := w.ChangedAt != 0 && o.UpAt <= w.ChangedAt+s.window
+	unchangingPolls := !w.polled() && w.Heard > 1 && !changed
 	switch {
 	case t.cause != wire.PowerLost:
 	case slices.Contains(m.config.Causes.Hangup, w.Code):
