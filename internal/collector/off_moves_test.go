@@ -1,13 +1,16 @@
 package collector
 
 import (
+	"math"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -124,4 +127,26 @@ func TestACrashNeitherLosesACauseThatWasSentOnceNorRevivesOne(t *testing.T) {
 			t.Error("the line that hung up is not off")
 		}
 	})
+}
+
+// A last-down cause that was already power is believed a poll late, so its line has alerted, and has an active fault as it moves.
+func TestKnownIssueALineThatMovesInARepeatedPowerCutIsBlindOnceItIsBack(t *testing.T) {
+	t.Parallel()
+	const status, why = "hwGponDeviceOntControlRunStatus", "hwGponDeviceOntControlLastDownCause"
+	up, down := levels{status: 1, why: 13, lightMetric: -20.5}, levels{status: 2, why: 13, lightMetric: math.MaxInt32}
+	blind := func(faulty []uint32) (windows int) {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBenchKeeping(t, "", worked(status), gauge(lightMetric, -20.5, 0.02))
+			b.tell(troubleOf(faulty, nil))
+			b.feedLevels(20, up, down)
+			got := story(b.feedLevels(40, up, up), 3)
+			windows = len(got) - strings.Count(got, ".")
+		})
+		return windows
+	}
+	if windows := blind(nil); windows > 3 {
+		t.Errorf("with no active fault, it has no verdict for %d windows", windows)
+	}
+	windows := blind(l3)
+	knownbug.Shows(t, windows > 10, "it has no verdict for %d windows after its power is back", windows)
 }
