@@ -15,7 +15,7 @@ A train of 200 pings silenced one for the rest of its minute. The other members'
 | On a modem that failed its first trains, members begin to save together every 4 minutes, each until it loses a probe. | At 200 answers in 10 s, the silences are too short to tell from loss. After real loss such lines had 408 alerts in the last 20 minutes of a run, and now 9. |
 | More silences at once than all trains could cause wait for nothing. | Otherwise 2,000 lines that died just after the start were blind for a minute, on real collectors. That had undone [an earlier cure](quiet-members.md). |
 
-It replaces quiet members and the patient checks. The budget is tested and not proved: a member knows only its own pings, and takes the others to send as many.
+[Excuses now run out](bugs/pings-excuses-never-end.md), which changes the first and third rules, and the price below. It replaces quiet members and the patient checks. The budget is tested and not proved: a member knows only its own pings, and takes the others to send as many.
 
 ## Result
 

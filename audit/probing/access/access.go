@@ -41,13 +41,13 @@ type Fault struct {
 	Delay       time.Duration
 	// Back says that it is the answers that are lost, so the modem has spent them.
 	Back bool
-	// Flap, if set, has it come and go, each for so long.
-	Flap time.Duration
+	// Flap, if set, has it come and go, each for so long. Up, if set, is how long it goes for instead.
+	Flap, Up time.Duration
 }
 
 // Covers reports whether the fault is in force at some time.
 func (f Fault) Covers(at time.Duration) bool {
-	return at >= f.From && at < f.Until && (f.Flap == 0 || (at-f.From)/f.Flap%2 == 0)
+	return at >= f.From && at < f.Until && (f.Flap == 0 || (at-f.From)%(f.Flap+cmp.Or(f.Up, f.Flap)) < f.Flap)
 }
 
 // A Line is one subscriber's. Calls must come in order of time.

@@ -44,8 +44,8 @@ func (l *line) saves(now time.Duration) bool {
 	if !l.measured || l.limited && l.modem.Counts == 0 {
 		return false
 	}
-	warned := l.modem.Counts > 0 || now-l.silences.returnedAt < rest
-	return l.endsPeriod(now) || warned && !l.silences.scattered() || l.calms()
+	warned := l.modem.Counts > 0 || l.silences.awaitsNext(now)
+	return l.endsPeriod(now) || warned && !l.silences.scattered() || l.flaps(now) || l.calms()
 }
 
 // A committee at full speed silences some modems for only a second or two at a time, which looks like partial loss, and keeps it

@@ -26,6 +26,7 @@ const (
 //
 //   - during the trial of a stated limit;
 //   - while it is silent, until the fault is found and no spent count can explain it;
+//   - within its share, while more silences may follow;
 //   - after each answer, while a fault is found or its repair is unsettled;
 //   - after a short run of losses too, if that fault is partial loss, since the verdict stands until the next probe;
 //   - while it seems to have slight loss, which takes hundreds of probes to show;
@@ -131,6 +132,8 @@ func (l *line) urgency() (urgent, costs bool) {
 		return true, false
 	case l.losses.Found():
 		return l.left > 0 && (l.answering() || l.tips.moved != longAgo), false
+	case l.watchesForSilence():
+		return true, false
 	case l.losses.Slight() && !l.limited, l.floor.overlong:
 		return true, false
 	case l.cannotBeTried(): // If it is too high, probes that look into a loss cause the next.

@@ -8,9 +8,11 @@ import "time"
 //
 //   - the modem has no budget yet, since the members' first trains may be using it up;
 //   - the member has just overdrawn its share;
-//   - the modem has run out before, since another member may be measuring it.
+//   - the last silence had such an excuse and has just ended, since other members may have missed it and still be overdrawing;
+//   - the modem ran out while it was first measured, since another member may be measuring it again.
 //
-// After any silence that a period could have made, the members keep within their shares. So if silences go on, they are the line's.
+// After any silence that a period could have made, the members keep within their shares for a while. So if silences go on,
+// they are the line's, and have no excuse. If they stop, the modem's budget stands as it was.
 const (
 	// longestPeriod is the longest that a modem may count over, and a little more.
 	longestPeriod = time.Minute + time.Second
@@ -26,7 +28,7 @@ const (
 	// One is not enough, since a train that spans two periods gets the answers of both.
 	wholeTrains = 2
 	// Once each member has measured a modem, trains are too rare to cause recurringSilences, each within recursWithin of the last.
-	recurringSilences, recursWithin = 5, 3 * time.Minute
+	recurringSilences, recursWithin = 3, 3 * time.Minute
 	// Two returns from a silence within successiveWithin may end successive periods.
 	successiveWithin = 110 * time.Second
 )
@@ -42,6 +44,7 @@ type silences struct {
 
 	measuredBy time.Duration // when all members should have had their first trains
 	returnedAt time.Duration // the end of the latest one that a period could have made
+	excused    bool          // a spent count may explain that one
 	recurred   int           // how many of those came one after another, since measuredBy
 	revivedAt  time.Duration // the latest answer that soon followed a check with none
 	doubtUntil time.Duration // The line is not called healthy until then.
@@ -58,9 +61,15 @@ func (s *silences) acquit() { s.explained, s.watchedFrom, s.returnedAt = false, 
 // scattered reports whether the line seems to have partial loss.
 func (s *silences) scattered() bool { return s.shortRuns > scatteredRuns }
 
+// awaitsNext reports whether one has ended so lately that another would be part of the same trouble.
+func (s *silences) awaitsNext(now time.Duration) bool { return now-s.returnedAt <= recursWithin }
+
 func (s *silences) recur(now time.Duration) bool {
-	return s.recurred >= recurringSilences && now-s.returnedAt <= recursWithin
+	return s.recurred >= recurringSilences && s.awaitsNext(now)
 }
+
+// flaps reports whether silences have kept coming while the member kept within its share, so that they are the line's own.
+func (l *line) flaps(now time.Duration) bool { return !l.slowed && l.silences.recur(now) }
 
 // mayHaveRunOut reports whether the committee's own pings can explain a silence that begins now.
 func (l *line) mayHaveRunOut(now time.Duration) bool {
@@ -68,7 +77,9 @@ func (l *line) mayHaveRunOut(now time.Duration) bool {
 	switch {
 	case !l.measured, m.Deaf:
 		return false
-	case m.Counts > 0 && (l.slowed || !l.silences.recur(now)):
+	case l.flaps(now):
+		return false
+	case m.Counts > 0, l.silences.excused && l.silences.awaitsNext(now):
 		return true
 	case m.At == 0:
 		return l.heard != longAgo || !l.eager
@@ -108,18 +119,35 @@ func (l *line) endsPeriod(at time.Duration) bool {
 	return l.measured && !l.silences.grudged && l.inLongSilence(at) && at-l.silences.beganAt <= longestPeriod+timeout
 }
 
+// metEndOfSilence reports whether an answer ends losses that were likely the rest of another silence. A member that saves probes
+// seldom, so it misses the start of most.
+func (l *line) metEndOfSilence(at time.Duration) bool {
+	return l.unexcused >= outageLosses && l.silences.awaitsNext(at) && !l.silences.scattered()
+}
+
+// watchesForSilence reports whether the member uses all its share, so that it learns soon whether silences go on within the budget.
+func (l *line) watchesForSilence() bool {
+	s := &l.silences
+	return s.awaitsNext(l.sent) && (s.excused || s.recurred > 1) && !l.slowed && l.saves(l.sent)
+}
+
 // followSilence takes a probe whose time is up, before it is weighed.
 func (l *line) followSilence(f *flight) {
 	s, inRow := &l.silences, l.losses.Silent()+1
 	if s.measuredBy == never {
-		s.measuredBy = f.sent + l.calendar().round() + 2*longestPeriod
+		if s.measuredBy = f.sent; l.slowed { // Otherwise an earlier run has measured it.
+			s.measuredBy += l.calendar().round() + 2*longestPeriod
+		}
 	}
 	if f.answered {
-		if l.endsPeriod(f.sent) {
+		switch {
+		case l.endsPeriod(f.sent):
 			l.noteReturn(f.sent)
-		} else if s.grudged {
+		case s.grudged:
 			s.shortRuns += grudgedRuns
-		} else if l.unexcused > 0 && f.sent-s.beganAt < longestPeriod {
+		case l.metEndOfSilence(f.sent):
+			s.returnedAt, s.recurred = f.sent, s.recurred+1
+		case l.unexcused > 0 && f.sent-s.beganAt < longestPeriod:
 			s.shortRuns++
 		}
 		s.shortRuns -= s.shortRuns / shareMemory
@@ -139,12 +167,12 @@ func (l *line) followSilence(f *flight) {
 // noteReturn takes the end of a silence that a period could have made.
 func (l *line) noteReturn(at time.Duration) {
 	s := &l.silences
-	again := at-s.returnedAt <= recursWithin
+	again := s.awaitsNext(at)
 	if !again || at < s.measuredBy {
 		s.recurred = 0
 	}
 	scattered := s.scattered()
-	s.returnedAt, s.shortRuns = at, 0
+	s.returnedAt, s.excused, s.shortRuns = at, s.explained, 0
 	s.recurred++
 	if !s.explained {
 		// It came within the budget, and the feelers show that the modem is not just short of answers.
@@ -157,8 +185,11 @@ func (l *line) noteReturn(at time.Duration) {
 	if again || scattered {
 		s.doubtUntil = at + recursWithin
 	}
-	l.modem.Counts, l.modem.fell = wholeTrains, true
-	l.recent = recent{}
+	l.modem.fell, l.recent = true, recent{}
+	// If trains may have caused it, so may the daily ones. Otherwise it casts no doubt on the budget, and a real outage must leave no mark.
+	if l.slowed || l.modem.Counts > 0 || s.answeredAt < s.measuredBy {
+		l.modem.Counts = wholeTrains
+	}
 }
 
 // remeasure sends a train to a modem that was taken to count, if its silences keep coming within its budget.

@@ -102,6 +102,9 @@ func (p *Prober) learn(l *line, t *train) {
 		l.account.strained = true
 		l.silences.measuredBy = p.now + wholeTrains*l.calendar().round()
 	}
+	if t.rushed && t.spare { // It answered this one amid the others' first trains, so it has room for their later ones.
+		l.silences.measuredBy = min(l.silences.measuredBy, p.now+l.turn)
+	}
 	if counts == 0 && (m.Counts > 0 || rate < fewPings) {
 		l.silences.acquit()
 	}
