@@ -18,6 +18,7 @@ Silences that went on were meant to end the excuse. But none counted in a line's
 - If no silence comes for 3 minutes, all is as before. Only a modem that runs out while it is first measured is still taken to count, since daily trains can silence it again.
 - If three come, they are the line's. The members stay within their shares, so a modem that does count still recovers.
 - Meanwhile a member uses all its share to look for them, and counts those whose start it missed.
+- For an hour after a silence, a tip brings only the probes that the share has room for. Without that, liars' tips raised 13 false alerts on modems that count 200 to 240 a minute, in 16 runs. Now they raise 3, and before the fix 1.
 - Measuring is over for a member once its first train is answered, amid those of the others.
 
 | option | why it lost |
@@ -27,6 +28,7 @@ Silences that went on were meant to end the excuse. But none counted in a line's
 | Use all the share after any first silence | Members then ignored the tip on the second. Outages of 10 s in 60 were first noticed a minute later. |
 
 **Tests.** `TestRandomFlappingLinesAlertAndAreNotHealthyUntilTheirRepair`, `TestRandomOutagesThatWereExcusedLeaveLaterFaultsToBeFound` and `TestAPortIsStillTestedAfterAnOutageThatWasExcused`. Each fails without the fix.
+The known issue of liars' tips no longer shows at 220 answers a minute, so its test has 210 and 230 too, within the same bound.
 
 **Cost.** Random modems that count had these, of about 67,500 healthy verdicts each (the seeds 500 to 535 of `countingLines`, for an hour):
 

@@ -167,7 +167,10 @@ func TestKnownIssueLiarsTipsRaiseAStrayAlertOnAModemWithLittleOverItsBudget(t *t
 	lengthy.Test(t)
 	t.Parallel()
 	liars := Liars{Tip: true, From: 3 * time.Minute}
-	alerts := countingPort(220, 0, liars, Topology{}) + countingPort(220, 0, liars, Topology{48, 1})
+	alerts := 0
+	for _, answers := range []float64{210, 220, 230} {
+		alerts += countingPort(answers, 0, liars, Topology{}) + countingPort(answers, 0, liars, Topology{48, 1})
+	}
 	if alerts > 3 {
 		t.Errorf("%d alerts on healthy lines", alerts)
 	}

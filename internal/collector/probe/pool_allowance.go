@@ -57,9 +57,13 @@ func (l *line) roomInMinute(now time.Duration) int {
 // looksAfterTip returns how many probes a tip on the line brings. Liars can tip its place too, and so fill its minute twice.
 // If the line has answered as many of those extra pings, the probes get only the room that is left. One is enough to find a silence.
 func (l *line) looksAfterTip(now time.Duration) int {
-	if l.pooled.allowance.hearsay.count(now) < afterTip {
-		return afterTip
+	room := math.MaxInt
+	if l.pooled.allowance.hearsay.count(now) >= afterTip {
+		room = l.roomInMinute(now)
+	}
+	if l.measured && !l.slowed && now-l.silences.returnedAt < rest { // Tips may have caused that silence, and must not cause the next.
+		room = min(room, l.shareOfMinute()-l.account.answers.count(now))
 	}
 	const nextTurn = 1
-	return max(min(afterTip, l.roomInMinute(now)-nextTurn), 1)
+	return max(min(afterTip, room-nextTurn), 1)
 }
