@@ -238,7 +238,7 @@ func (l *line) judge(group []flight, law detect.Probing) (_ detect.Pace, tell bo
 	l.judgeEscorts(group, unexcused, law)
 	pace.Lossy, pace.Proven = l.limited && l.recent.lossy, l.escorts.proven(f.sent, l.turn)
 	pace.Lossy = pace.Lossy || f.sent < l.silences.doubtUntil
-	pace.Unproven = l.ownDoing(f, pace, law) || l.waitsOutLongSilence()
+	pace.Unproven = l.ownDoing(f, pace, law) || l.waitsOutLongSilence() || l.betweenFlaps(f)
 
 	// A volley passes only after this probe is judged. Do not wait for that, unless the others' probes would meet a modem with nothing to spare.
 	tell = repaired && (!pace.Unproven || l.saves(f.sent) || l.spare.passing() && !l.slowed) || again && l.watching && !l.losses.Found()

@@ -18,6 +18,8 @@ const (
 	longestPeriod = time.Minute + time.Second
 	// A shorter silence than shortestSilence may be a harmless burst of loss, and is too short to alert.
 	shortestSilence = 4 * time.Second
+	// About clearLosses in a row alert.
+	clearLosses = 9
 	// Partial loss shows in over scatteredRuns short runs of losses. Each of those makes a silence need lossesByRun more.
 	scatteredRuns, lossesByRun = 1.3, 3
 	// A lost feeler tells as much of partial loss as grudgedRuns.
@@ -40,6 +42,7 @@ type silences struct {
 	explained   bool          // a spent count may explain the present one
 	watchedFrom time.Duration // when the member began to follow that closely, or never
 	grudged     bool          // the line lost one of the feelers at its end (volley.go)
+	lastRun     int           // the losses of the latest run that has ended
 	shortRuns   float64       // of losses that were no silence, fading with each answer
 
 	measuredBy time.Duration // when all members should have had their first trains
@@ -70,6 +73,13 @@ func (s *silences) recur(now time.Duration) bool {
 
 // flaps reports whether silences have kept coming while the member kept within its share, so that they are the line's own.
 func (l *line) flaps(now time.Duration) bool { return !l.slowed && l.silences.recur(now) }
+
+// betweenFlaps reports whether a flapping line has answered again since an outage that could alert by itself. The line is then blind,
+// since the few probes of a share would take too long to show a repair. Shorter outages alert only by adding up.
+func (l *line) betweenFlaps(f *flight) bool {
+	s := &l.silences
+	return f.answered && l.flaps(f.sent) && s.lastRun >= clearLosses && f.sent-s.returnedAt >= shortestSilence
+}
 
 // mayHaveRunOut reports whether the committee's own pings can explain a silence that begins now.
 func (l *line) mayHaveRunOut(now time.Duration) bool {
@@ -149,6 +159,9 @@ func (l *line) followSilence(f *flight) {
 			s.returnedAt, s.recurred = f.sent, s.recurred+1
 		case l.unexcused > 0 && f.sent-s.beganAt < longestPeriod:
 			s.shortRuns++
+		}
+		if l.unexcused > 0 {
+			s.lastRun = l.unexcused
 		}
 		s.shortRuns -= s.shortRuns / shareMemory
 		s.answeredAt, s.explained, s.grudged, s.watchedFrom = f.sent, false, false, never
