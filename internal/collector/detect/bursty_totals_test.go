@@ -3,12 +3,14 @@ package detect
 import (
 	"math"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // In one world, each line's total takes a step about every 1,000 s, and none does in its warm-up. In the other, a gauge that is 0 on a
 // healthy line, such as a count of failed channels, has faults of those sizes, some of which worsen once. The samples are the same
-// until a total takes its third step. A constant gauge that moves is an ordinary fault, on however many lines, and must alert.
-func TestLimitBurstyTotalsOnASmallNewCollectorAlertUntilOneHasClimbed(t *testing.T) {
+// until a total takes its third step. Both could be blind until then, which would cost the gauge its alerts.
+func TestKnownIssueBurstyTotalsOnASmallNewCollectorAlertUntilOneHasClimbed(t *testing.T) {
 	t.Parallel()
 	var alertsBefore [2]int
 	for world, areTotals := range []bool{true, false} {
@@ -30,7 +32,8 @@ func TestLimitBurstyTotalsOnASmallNewCollectorAlertUntilOneHasClimbed(t *testing
 			b.alerting(100, s)
 		}
 	}
-	if alertsBefore[0] == 0 || alertsBefore[0] != alertsBefore[1] {
+	knownbug.Shows(t, alertsBefore[0] > 0, "a healthy total alerts in %d windows", alertsBefore[0])
+	if alertsBefore[0] != alertsBefore[1] {
 		t.Errorf("until then, the total and the gauge alert in %v windows", alertsBefore)
 	}
 }
