@@ -5,7 +5,7 @@
 | case | how it showed | cause | fix |
 | --- | --- | --- | --- |
 | vv-stale-off-anchor-hides-dead-line | A line hung up, came back, and died as a move began. Its next collectors called it off. | They asked whether it had a fault only as they took its anchors. | A handed cause ends whenever the cluster has the line as faulty. |
-| vv-move-makes-upstream-fault-off | A line with dead pings read off after a move through a relay. | The relay's backlog held an earlier change of its cause. | A change counts only if the line has not answered since. The line is blind at its new collectors. |
+| vv-move-makes-upstream-fault-off | A line with dead pings read off after a move through a relay. | A relay tells of a poll that it no longer has by a sample with no value. That was heard as a cause of 0, so the next poll was a change. | It is ignored. The first guess, a change in a real backlog, was a second bug: that now counts only if the line has not answered since. The line is blind at its new collectors. |
 | vv-upgrade-pages-power-cut-without-run-status | Off lines with only pings and a last-down cause alerted after an upgrade. | The old file does not say when the cause changed, and it was taken for unchanged. | Such a line is blind, as at a first start. |
 | vv-power-cycle-ends-dead-lines-ticket | A dead line read healthy after its modem was switched off and on. | The hole took back its lost pings, and the next were tested afresh. | A hole is a gap like any other. A probe that has failed ever since leaves its line blind until it alerts. |
 | vv-short-huawei-power-cut-pages | A cut of one poll paged as the power came back. | An answered ping ended the wait for the cause, while the run status still stood on its last poll. | The wait lasts until that next poll, and at most one and a half. |

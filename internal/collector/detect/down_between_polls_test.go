@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/stream"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -73,7 +74,6 @@ func TestKnownIssueNothingAwaitsAStateThatGivesCausesOnlyAsUndeclaredWords(t *te
 	knownbug.Shows(t, strings.Contains(got, "A"), "a power cut's pings alert with no cause awaited: %s", got)
 }
 
-// A relay gives a line's new collectors its last minutes, too late for their tests.
 func TestALastCauseThatChangedInABacklogCountsOnlyIfItsLineHasNotAnsweredSince(t *testing.T) {
 	const first, gasp, joined = 18_000_000, 5, 20
 	for _, cameBack := range []bool{false, true} {
@@ -92,5 +92,22 @@ func TestALastCauseThatChangedInABacklogCountsOnlyIfItsLineHasNotAnsweredSince(t
 		if off := d.Cause(0) == wire.PowerLost; off == cameBack {
 			t.Errorf("it came back: %t, and is off: %t", cameBack, off)
 		}
+	}
+}
+
+func TestARelaysWordOfAnEarlierPollIsNoChangeOfCause(t *testing.T) {
+	const first = 18_000_000
+	d := detect.New(must.Get(detect.ParseConfig([]byte("version: 1"))), 10*time.Second)
+	d.SetLines([]string{"L"})
+	d.Close(first)
+	why, pings := &detect.Stream{Metric: huaweiWhy.metric}, &detect.Stream{Metric: "probe_success"}
+	d.Take(0, why, detect.Sample{Time: time.Unix(10*first, 0), Freshness: stream.ReadBack})
+	for w := int64(first + 1); w < first+10; w++ {
+		d.Take(0, why, detect.Sample{Time: time.Unix(10*w, 0), Value: 13})
+		d.Take(0, pings, detect.Sample{Time: time.Unix(10*w, 0)})
+		d.Close(w)
+	}
+	if d.Cause(0) == wire.PowerLost {
+		t.Error("a line with dead pings is off on an old cause")
 	}
 }

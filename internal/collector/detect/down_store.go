@@ -86,6 +86,10 @@ func (d *Detector) editDowntime(line int) *downtime {
 // takeCause is deliver for a metric that measures a cause. One that is sent once counts however late it is, as of its own time.
 func (d *Detector) takeCause(line int, st *Stream, one stream.Sample, s Sample) Outcome {
 	m, result := d.metrics[st.ref.metric], Late
+	// A relay tells of a poll that it no longer has by a sample with no value. The next real one would pass for a change of cause.
+	if valueless := s.Freshness == stream.ReadBack && one.Value == 0 && s.Word == ""; valueless {
+		return Late
+	}
 	if s.Freshness == stream.Fresh && !d.pastMaxAge(m, one.Time) {
 		result = d.deliver(st, one, s)
 	}
