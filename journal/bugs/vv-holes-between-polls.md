@@ -21,3 +21,5 @@
 - vv-worded-state-is-not-awaited. To await every state that comes as words would delay each real cut on equipment that never gives a cause.
 - vv-young-flag-learnt-beside-one-neighbour, which is older than these rules.
 - vv-move-in-repeated-power-cut-blinds, which is older too. An unchanged cause is believed a poll late, so the line has alerted. With that as an active fault, a new collector waits for it to be calm: 33 windows in the test, against 1 without.
+
+`BenchmarkFibre/poll=10s/off=false` took 11.7, 28.4 and 15.0 ms before, and 17.0, 16.1 and 8.1 ms after, run alternately. The machine was too busy to show a difference.
