@@ -30,6 +30,7 @@ Six more each took one group of fixes, on real processes.
 
 So the fixes made 35 bugs, which their own random tests had all missed. Most were in a rule's meeting with a second feature: a rule's page with a place's, an excused silence with a flapping line, a replaced modem with a second link.
 **The fixes of those 35 had no further tester,** except the first three of the put, in which the next tester found two more. Each was rerun against its own case. They are the first place to look next.
+`pings-short-outages-read-healthy` still shows, and `vf-lone-glitches-add-up` is only narrowed. Both are known issues. They stay, since the bugs that those fixes ended were worse. The scoreboard's three whole runs were made before the second change to pings.
 
 ## The main job
 
@@ -49,7 +50,7 @@ The mean FDP was 0.11%, and no clear fault was lost. The pause deferred three wi
 - `specs-relay-journal-ends-in-zeros` names the folder `journal-1`. A copy that names `journal-2` passes, with its control.
 - These 16 still show, and are in the known issues. None was marked first: `edge-accept-ignored-by-pinged-port`, `edge-single-sample-poller-falls-behind`, `page-acknowledged-fault-rings-after-502`, `page-listed-line-returns-unsilenced`, `page-retiring-silenced-lines-pages`, `page-slow-answers-make-power-cut-page`, `page-up-to-pages-for-repaired-lines`, `report-old-off-lines-are-a-power-cut`, `report-onu-number-reused`, `report-port-comes-back-worse`, `report-uptime-pages-at-start`, `specs-full-disk-starves-prometheus`, `specs-zte-ports-have-two-numbers`, `use-left-lines-lose-their-cause`, `use-repaired-port-gets-degraded-ticket` and `use-slower-light-pages-as-blind`.
 
-The `load-` and `stress-` cases were not run. Nor were `scale-late-reports-page-a-power-cut`, `scale-collector-slows-past-300000-series` and the two older `scale-` ones.
+The five `scale-` cases that were marked first pass. The `load-` and `stress-` cases were not run. Nor were `scale-late-reports-page-a-power-cut`, `scale-collector-slows-past-300000-series` and the two older `scale-` ones.
 
 ## Tests that failed once
 
@@ -72,6 +73,7 @@ The `load-` and `stress-` cases were not run. Nor were `scale-late-reports-page-
 
 - One flipped bit in `members.json` is accepted. A relay that loses its disk after all aggregators were replaced is stranded.
 - After a restore, an addendum that was complete came back empty. A new leader on full disks commits windows until it hears of the others' disks.
+- A relay's placeholder for a poll that it no longer has may pass for a sign of life. A real cause of 0 that is read back from Kafka is ignored.
 - From 400,000 lines, the backlog may starve while each set takes a whole window.
 - NetBox: renaming a line back revives its old labels, and chained renames leave labels on the wrong device.
 - Standing partial loss can read healthy for up to 2 minutes after power returns. With 21 collectors, a 90 s outage in a limited modem's first 5 minutes did not alert.
