@@ -37,7 +37,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | Connections and access | [joining tested](joining-tested.md), [sign on tested](sign-on-tested.md), [access fixes tested](access-fixes-tested.md), [credentials fixes tested](credentials-fixes-tested.md) |
 | An aggregator's cost and size | [mergers tested](mergers-tested.md), [mergers second test](mergers-second-test.md), [size third test](size-third-test.md), [size fixes tested](size-fixes-tested.md), [heavy fixes tested](heavy-fixes-tested.md) |
 | Testing | [audit runs](audit-runs.md), [audit second reading](audit-second-reading.md), [audit machines](audit-machines.md), [last audit](last-audit.md), [fixes tested](fixes-tested.md), [leads](leads.md), [old tests replayed](old-tests-replayed.md), [record second test](record-second-test.md), [record third test](record-third-test.md), [record fourth test](record-fourth-test.md), [changed third test](changed-third-test.md), [changed fourth test](changed-fourth-test.md), [last fixes tested](last-fixes-tested.md), [last record check](last-record-check.md), [runs after the fixes tested](runs-after-the-fixes-tested.md), [off lines places and horizons checked](off-lines-places-and-horizons-checked.md), [record check second reading](record-check-second-reading.md), [record check repeated](record-check-repeated.md) |
-| The project | [manual fourth test](manual-fourth-test.md), [manual read afresh](manual-read-afresh.md), [first fixes of 0.8 tested](first-fixes-of-0-8-tested.md) |
+| The project | [manual fourth test](manual-fourth-test.md), [manual read afresh](manual-read-afresh.md), [first fixes of 0.8 tested](first-fixes-of-0-8-tested.md), [what the fixes of 0.8 cost](what-the-fixes-of-0-8-cost.md) |
 
 ## Replaced by later entries
 
