@@ -10,7 +10,7 @@
 
 Making every such line blind was not needed. No path is shorter by more than its length, so a fault that is larger than the line's delay cannot hide. Nor can one from a collector that has only lost its disk, or that saw the line well before the fault.
 
-**Tests.** `TestAFaultyDelayThatMayHaveMovedToAShorterPathIsBlind` (seeded) and `TestADelayThatIsBackAtItsAnchorIsRepairedIfNoPathCouldHideItsFault`. They replace `TestLimitAFaultyDelayThatMovesToAShorterPathPassesForRepaired`, which demanded the wrong answer. Another helper reviewed that.
+**Tests.** `TestAFaultyDelayThatMayHaveMovedToAShorterPathIsBlind` (seeded) and `TestADelayThatIsBackAtItsAnchorIsRepairedIfNoPathCouldHideItsFault`. They replace `TestLimitAFaultyDelayThatMovesToAShorterPathPassesForRepaired`, which demanded the wrong answer. Another reader reviewed that.
 
 **Cost.** A rise that did not double a delay, and that is repaired just as most of its committee is replaced, leaves the line blind until it is accepted.
 

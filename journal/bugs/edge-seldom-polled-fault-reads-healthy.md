@@ -10,7 +10,7 @@
 
 To make the line blind after any change of labels would have cost too much. A modem's steps and a replaced device change labels at most repairs.
 
-**Test.** The seeded `TestALineIsNotHealthyUntilItsSeldomPolledTargetIsSeenWell`. It replaces `TestLimitAFaultyTargetThatIsSeldomPolledLooksLikeAnUplinkThatIsOutOfUse`, which demanded the wrong answer. Another helper reviewed that, and had it demand an alert in each of the faulty target's runs.
+**Test.** The seeded `TestALineIsNotHealthyUntilItsSeldomPolledTargetIsSeenWell`. It replaces `TestLimitAFaultyTargetThatIsSeldomPolledLooksLikeAnUplinkThatIsOutOfUse`, which demanded the wrong answer. Another reader reviewed that, and had it demand an alert in each of the faulty target's runs.
 
 **Cost.** A line that leaves a faulty uplink for one that it has used before is blind until the first is seen well, or it is accepted. A series whose labels change takes a few hundred bytes more.
 

@@ -9,7 +9,7 @@ Case: `ops-session-outlasts-lost-role`. A tester found it during this round, wit
 **Fix.** Groups that are absent where they used to be mean none. To know where that is, a sign-in also tries the userinfo, and the sealed grant notes whether that gave groups, gave none or refused. Groups that are stated count with or without the name.
 Ending every session whose groups are absent would have been simpler. But a provider may never repeat them, and its sessions would all last five minutes.
 
-**Test.** `TestASessionEndsWithItsHoldersRole` has five more rows. Its row "the provider does not say" was this bug, and now has a userinfo that never had groups. Another helper reviewed that.
+**Test.** `TestASessionEndsWithItsHoldersRole` has five more rows. Its row "the provider does not say" was this bug, and now has a userinfo that never had groups. Another reader reviewed that.
 
 **Cost.** One more request at each sign-in, of a second at most. The grant has one more optional field.
 A session from 0.7.0, or one whose trial got no clear answer, still goes on in the first two cases.
