@@ -27,7 +27,9 @@ const (
 	turnsWithin = 13 * time.Hour
 	// No swing is jumpTolerances from its smoothed level, beyond its noise, in jumpWindows in a row.
 	jumpTolerances, jumpWindows = 0.6, 2
-	// Nor does it move by leapTolerances between two slow polls.
+	// A deep swing is also a quick one, so the smoothed level may lag it by a further lagShare of the way that it has gone.
+	lagShare = 0.25
+	// No swing moves by leapTolerances between two slow polls.
 	leapTolerances = 2
 	// In a swing that is known, a jump is also over swingJumpShare of its depth.
 	swingJumpShare = 1.0 / 3
@@ -74,8 +76,9 @@ func (s *series) jumps(m *metric, previous float64) uint8 {
 	if time.Duration(s.Reader.Interval) > tripSmoothing {
 		return jumpWindows * uint8(oneIf(math.Abs(b.Last-previous) > max(b.leap(m), s.swingNoise(m))))
 	}
-	jump := math.Abs(b.Last - b.Home.Level - m.moveOf(float64(c.Away), b.Home.Level))
-	return (c.Trip.Jumps + 1) * uint8(oneIf(jump > max(jumpTolerances*m.settling(b.Last)+clip*b.Noise+min(b.Step, m.step), s.swingNoise(m))))
+	gone := m.moveOf(float64(c.Away), b.Home.Level)
+	smooth := jumpTolerances*m.settling(b.Last) + lagShare*math.Abs(gone) + clip*b.Noise + min(b.Step, m.step)
+	return (c.Trip.Jumps + 1) * uint8(oneIf(math.Abs(b.Last-b.Home.Level-gone) > max(smooth, s.swingNoise(m))))
 }
 
 // leap returns the most that a gauge moves between two polls without a step.

@@ -28,6 +28,20 @@ func TestAQuickDipIsLearntAtPollsOfAQuarterHour(t *testing.T) {
 	}
 }
 
+// Such a dip outruns its smoothed level by more than a step would have to, though no poll is far from the last.
+func TestADeepSmoothDipIsLearntFromItsFirstNight(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for seed, poll := range []int{60, 120, 300} {
+		alertsBy := func(hours float64) int {
+			return tale{hours: hours, move: evenings(15), noise: 0.3}.tell(t, dslMargin, poll, uint64(seed)).falseAlerts
+		}
+		if later := alertsBy(48) - alertsBy(24); later > 0 {
+			t.Errorf("polled every %d s, %d windows alert in its second night", poll, later)
+		}
+	}
+}
+
 // A fall that has come and gone at the same hours on earlier days is blind.
 func TestADipThatIsAsSuddenAsAStepAlertsOnlyOnItsFirstTwoNights(t *testing.T) {
 	lengthy.Test(t)

@@ -3,6 +3,7 @@ package detect
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/lengthy"
@@ -57,4 +58,37 @@ func TestASlowlyPolledLineIsHealthyAfterAPlainOutage(t *testing.T) {
 	b.alertsOf(600, every(60, constant(1)))
 	b.alertsOf(120, every(60, with(constant(0), constant(1))))
 	b.sighted(60, every(60, constant(1)))
+}
+
+// Beside ten framers one member's word is enough, and one of eleven often loses a poll soon after a repair.
+func TestOneLostPollDoesNotBringBackARepairedOutage(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(78, 1))
+	for range 30 {
+		poll, down, since := []int{10, 60, 300}[random.IntN(3)], 8+random.IntN(30), 1+random.IntN(random.IntN(20)+1)
+		b, up, lost := newProbes(t, 4), every(poll, constant(1)), every(poll, with(constant(0), constant(1)))
+		b.alertsOf(30*poll/10, up)
+		b.alertsOf(down*poll/10, lost)
+		b.alertsOf(since*poll/10, up)
+		for n, polled := range []signal{lost, up, up, up} {
+			for range poll / 10 {
+				if p := b.next(polled)[0]; !(p >= defaultAllowed) {
+					t.Fatalf("polled every %d s: %d lost, %d answered, 1 lost and %d answered give p = %g", poll, down, since, n, p)
+				}
+			}
+		}
+	}
+}
+
+func TestASecondLostPollBringsBackAnOutageThatOnlyPaused(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{".xx", "..xx", ".x.x", "..x..x"} {
+		b, up, lost := newProbes(t, 4), every(60, constant(1)), every(60, with(constant(0), constant(1)))
+		b.alertsOf(6*30, up)
+		b.alertsOf(6*20, lost)
+		for _, poll := range pattern[:len(pattern)-1] {
+			b.alertsOf(6, map[rune]signal{'.': up, 'x': lost}[poll])
+		}
+		b.within(1, lost)
+	}
 }

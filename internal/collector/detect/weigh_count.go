@@ -74,6 +74,8 @@ type wager struct {
 	// single says that each sample is one probe, so an alert ends at a hint of a repair. Fewer than brief answers in a row are no hint.
 	single bool
 	brief  uint16
+	// polled says that the samples are a poller's probes, of which a repaired line goes on losing a few.
+	polled bool
 	// excused says that the sample's loss proves no fault. It still counts against a repair, or answers alone would add up to one.
 	excused bool
 	// leastDoubt is as in [lull.alert].
@@ -154,6 +156,9 @@ func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, 
 // weigh takes one sample, of which silence is the chance in a healthy burst. It returns the evidence that then stands.
 func (c *count) weigh(bad float64, w *wager, silence float64) (outage, loss float32) {
 	after, doubted := c.state(), c.Lull.Doubt
+	if w.polled && bad < cleanShare && c.lostOneSinceOutage() {
+		c.Pause = 0 // So no gap is learnt, through which the outage's evidence would stand.
+	}
 	c.Lull.follow(c, bad, w)
 	if doubted && w.single && c.Lull.endedInRepair() {
 		c.fade()
@@ -164,6 +169,9 @@ func (c *count) weigh(bad float64, w *wager, silence float64) (outage, loss floa
 	}
 	c.Steady, c.Bursty = w.steady[after].add(c.Steady, bad), w.bursty[after].add(c.Bursty, bad)
 	c.Slight = w.slight[after].add(c.Slight, bad)
+	if w.polled && c.lostOneSinceOutage() {
+		return c.Outage, 0
+	}
 	if clean := float32(c.Clean); clean <= heldGaps*c.Gap {
 		return c.Outage, c.partial()
 	} else if clean > 2*heldGaps*c.Gap+2 {
@@ -171,6 +179,10 @@ func (c *count) weigh(bad float64, w *wager, silence float64) (outage, loss floa
 	}
 	return 0, 0
 }
+
+// lostOneSinceOutage reports whether the latest sample is the only bad one since the episode's one outage ended.
+// A repaired line does that by chance, so it takes a second to bring the outage's evidence back.
+func (c *count) lostOneSinceOutage() bool { return c.Run == 1 && c.Pause > 0 && c.Lull.Partial == 1 }
 
 // fade leaves the evidence that survives a repair.
 func (c *count) fade() {

@@ -98,6 +98,7 @@ func (s *series) countPolls(m *metric, badness []float64, total float64, t train
 		w := wagerOn(m.law(limit, m.allowed(), apart))
 		if m.liveness == proves {
 			w.single, w.brief = m.role == success, uint16(min(float32(briefPause-time.Second)/apart, math.MaxUint16))
+			w.polled = true
 			return w.onProbes()
 		}
 		return w
