@@ -16,6 +16,24 @@ func (b Bitmap) Add(ids ...uint32) {
 	}
 }
 
+// AddRange adds the ids from one up to but not including another.
+func (b Bitmap) AddRange(from, to uint32) {
+	for ; from < to; from = from | 63 + 1 {
+		b[from/64] |= rangeMask(from, to)
+	}
+}
+
+// CountRange counts the ids from one up to but not including another.
+func (b Bitmap) CountRange(from, to uint32) (count int) {
+	for ; from < to; from = from | 63 + 1 {
+		count += bits.OnesCount64(b[from/64] & rangeMask(from, to))
+	}
+	return count
+}
+
+// rangeMask has those ids of a range that are in the word of its first.
+func rangeMask(from, to uint32) uint64 { return (1<<min(to-from, 64) - 1) << (from % 64) }
+
 // Has reports whether an id is in the set. One beyond its room is not.
 func (b Bitmap) Has(id uint32) bool { return int(id/64) < len(b) && b[id/64]&(1<<(id%64)) != 0 }
 

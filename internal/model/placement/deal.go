@@ -6,12 +6,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/topology"
+	"github.com/quorvet/quorvet/internal/support/paged"
 )
 
 // Key is the secret from which committees are drawn.
@@ -113,20 +115,28 @@ func (s *step) mixSeats() {
 const nowhere = ^uint32(0)
 
 // setLines fills the committees' lists from each line's committee.
-func (e *Epoch) setLines(home []uint32) {
-	sizes := make([]int, len(e.Committees))
-	for _, c := range home {
+func (e *Epoch) setLines(home []uint32) { e.setLinesByRuns(paged.RunsIn(home)) }
+
+// setLinesByRuns is quick because a port's lines mostly have one committee, and ids that follow each other.
+func (e *Epoch) setLinesByRuns(homes iter.Seq2[paged.Run, uint32]) {
+	sizes := make([]uint32, len(e.Committees))
+	for run, c := range homes {
 		if c != nowhere {
-			sizes[c]++
+			sizes[c] += run.To - run.From
 		}
 	}
 	for c, size := range sizes {
 		e.Committees[c].Lines = make([]uint32, 0, size)
 	}
-	for id, c := range home {
-		if c != nowhere {
-			e.Committees[c].Lines = append(e.Committees[c].Lines, uint32(id))
+	for run, c := range homes {
+		if c == nowhere {
+			continue
 		}
+		lines := e.Committees[c].Lines
+		for id := run.From; id < run.To; id++ {
+			lines = append(lines, id)
+		}
+		e.Committees[c].Lines = lines
 	}
 }
 

@@ -88,12 +88,17 @@ func appendPacked(head []byte, parts ...[]byte) ([]byte, error) {
 }
 
 // UnmarshalEpoch decodes an epoch, and checks that it is consistent.
-func UnmarshalEpoch(data []byte) (*Epoch, error) {
+func UnmarshalEpoch(data []byte) (*Epoch, error) { return unmarshalEpoch(data, readFacts) }
+
+// UnmarshalWithoutFacts leaves Inventory.Listed nil. A first epoch's facts take longer to read than all the rest.
+func UnmarshalWithoutFacts(data []byte) (*Epoch, error) { return unmarshalEpoch(data, skipFacts) }
+
+func unmarshalEpoch(data []byte, listed factsReader) (*Epoch, error) {
 	version, err := versionOf(data)
 	if err != nil {
 		return nil, err
 	}
-	e, err := decodeEpoch(version, data[len(epochMagic)+1:])
+	e, err := decodeEpoch(version, data[len(epochMagic)+1:], listed)
 	if err != nil {
 		return nil, fmt.Errorf("damaged epoch: %w", err)
 	}
@@ -135,20 +140,24 @@ func openWhole(packed []byte) (*Epoch, *varints.Reader, error) {
 	return e, d, nil
 }
 
-func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
+func decodeEpoch(version byte, packed []byte, listed factsReader) (*Epoch, error) {
 	e, d, err := openWhole(packed)
 	if err != nil {
 		return nil, err
 	}
 	v := topology.ReadLines(d)
-	homes, active := make([]uint32, v.Len()), lineset.NewBitmap(v.Len())
-	for id := range homes {
-		if homes[id] = uint32(d.Number(len(e.Committees))) - 1; homes[id] != nowhere {
-			active.Add(uint32(id))
+	homeOf := paged.Filled(v.Len(), func(homes []uint32) { d.Numbers(homes, len(e.Committees)) })
+	homes := func(yield func(paged.Run, uint32) bool) {
+		homeOf.Runs(func(run paged.Run, home uint32) bool { return yield(run, home-1) })
+	}
+	active := lineset.NewBitmap(v.Len())
+	for run, home := range homes {
+		if home != nowhere {
+			active.AddRange(run.From, run.To)
 		}
 	}
 	v.Activate(active)
-	if v.Listed, err = readFacts(d, version, v.Inventory); err != nil {
+	if v.Listed, err = listed(d, version, v.Inventory); err != nil {
 		return nil, err
 	}
 	if version >= livesVersion {
@@ -158,11 +167,8 @@ func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
 		return nil, err
 	}
 	e.Inventory = v.DoneIn(e.Number)
-	e.setLines(homes)
-	for id := range homes {
-		homes[id]++
-	}
-	e.linesOnce.Do(func() { e.homeOf = paged.Of(homes) }) // Finding them again would outlast the first question for evidence.
+	e.setLinesByRuns(homes)
+	e.linesOnce.Do(func() { e.homeOf = homeOf }) // Finding them again would outlast the first question for evidence.
 	return e, e.check()
 }
 

@@ -8,7 +8,18 @@ import (
 	"github.com/quorvet/quorvet/internal/support/varints"
 )
 
-// readFacts reads the facts of an inventory whose lines are known already.
+// A factsReader deals with the facts of an inventory whose lines are known already.
+type factsReader func(d *varints.Reader, version byte, v *topology.Inventory) (*facts.Table, error)
+
+func skipFacts(d *varints.Reader, version byte, v *topology.Inventory) (*facts.Table, error) {
+	if version <= limitsVersion {
+		columnsOfFacts(d, version, v)
+	} else {
+		d.Skip(d.Count())
+	}
+	return nil, nil
+}
+
 func readFacts(d *varints.Reader, version byte, v *topology.Inventory) (*facts.Table, error) {
 	if version <= limitsVersion {
 		return columnsOfFacts(d, version, v), nil

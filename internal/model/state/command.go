@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -42,7 +41,7 @@ type change struct {
 	bases  *bases
 	missed *[]MissedWindow
 	// owners is the index of head.Facts.
-	owners   *facts.Index
+	owners   *addressIndex
 	silences *silenceBook
 	journal  *incidentJournal
 	// guarded says that the command has passed the guard against late attempts.

@@ -26,7 +26,8 @@ func (c *change) storeDifference(number uint64, data []byte) {
 // epochReader reads epochs, and remembers them.
 type epochReader struct {
 	raftlog.Reader
-	known map[uint64]*placement.Epoch
+	known     map[uint64]*placement.Epoch
+	unmarshal func(whole []byte) (*placement.Epoch, error)
 }
 
 func (r epochReader) read(wanted uint64) (*placement.Epoch, error) {
@@ -51,7 +52,7 @@ func (r epochReader) follow(source *epochSource, number uint64) (*placement.Epoc
 		}
 		if base := placement.BaseOf(encoded); base != 0 && base < number {
 			differences, number = append(differences, encoded), base
-		} else if r.known[number], err = placement.UnmarshalEpoch(encoded); err != nil {
+		} else if r.known[number], err = r.unmarshal(encoded); err != nil {
 			return nil, err
 		}
 	}
@@ -67,7 +68,12 @@ const keptWhileLoading = 128
 func (h *Head) loadEpochs(r raftlog.Reader) error {
 	tenures := slices.Concat(h.formerTenures(), h.Earlier, h.Tenures[:], h.Coming)
 	slices.SortFunc(tenures, func(a, b Tenure) int { return cmp.Compare(a.Epoch, b.Epoch) }) // Each is then the base of the next.
-	reader, loaded := epochReader{r, map[uint64]*placement.Epoch{}}, map[Tenure]*ActiveEpoch{}
+	reader, loaded := epochReader{r, map[uint64]*placement.Epoch{}, placement.UnmarshalEpoch}, map[Tenure]*ActiveEpoch{}
+	if header, err := r.Get(keyFacts); err != nil {
+		return err
+	} else if header != nil { // The stored table replaces any facts that came with the lines.
+		reader.unmarshal = placement.UnmarshalWithoutFacts
+	}
 	var previous *ActiveEpoch
 	var lastFormer uint64
 	if len(h.Former) > 0 {
@@ -145,7 +151,9 @@ func (s *Store) Epoch(number uint64) (*placement.Epoch, error) {
 	if epoch := known[number]; epoch != nil {
 		return epoch, nil
 	}
-	epoch, err := view(s, func(r raftlog.Reader) (*placement.Epoch, error) { return epochReader{r, known}.read(number) })
+	epoch, err := view(s, func(r raftlog.Reader) (*placement.Epoch, error) {
+		return epochReader{r, known, placement.UnmarshalEpoch}.read(number)
+	})
 	s.lastRead.Store(new(weak.Make(epoch)))
 	return epoch, err
 }

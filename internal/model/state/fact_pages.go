@@ -59,26 +59,27 @@ func (h *Head) scanPages(r raftlog.Reader, live bool, visit func(number uint32, 
 	return err
 }
 
-// loadFacts follows the loading of the epochs. Up to 0.4.0 those held the addresses, and no table was stored.
+// loadFacts reads the live table, if one is stored.
 func (h *Head) loadFacts(r raftlog.Reader) error {
 	var header *facts.Header
-	if err := errors.Join(load(r, keyFacts, &header), load(r, keyFactSlots, &h.secondSlots)); err != nil {
+	if err := errors.Join(load(r, keyFacts, &header), load(r, keyFactSlots, &h.secondSlots)); err != nil || header == nil {
 		return err
-	}
-	for active := range h.Epochs {
-		h.Facts = active.Inventory.TakeListed()
-	}
-	if h.Current == nil && h.Next != nil {
-		h.Facts = h.Next.Inventory.TakeListed()
-	}
-	if header == nil {
-		h.factsUnstored = h.Facts != nil
-		return nil
 	}
 	loader := facts.NewLoader(*header)
 	err := h.scanPages(r, true, loader.Add)
 	h.Facts = loader.Table()
-	return errors.Join(err, h.loadLargeEdit(r))
+	return err
+}
+
+// takeListed takes out the facts that came with the loaded epochs, and returns the latest.
+func (h *Head) takeListed() (listed *facts.Table) {
+	for active := range h.Epochs {
+		listed = active.Inventory.TakeListed()
+	}
+	if h.Current == nil && h.Next != nil {
+		listed = h.Next.Inventory.TakeListed()
+	}
+	return listed
 }
 
 // withPages returns a copy of a set of pages, with some more, which ascend.

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/topology"
@@ -50,7 +51,7 @@ type MarkSharing struct{}
 func (*MarkSharing) Kind() Kind { return 2300 }
 
 func (*MarkSharing) apply(c *change) ([]byte, error) {
-	return nil, c.storeAmendment(c.head.Facts.MarkSharing(c.owners, c.head.NextRevision()))
+	return nil, c.storeAmendment(c.head.Facts.MarkSharing(c.owners.get(), c.head.NextRevision()))
 }
 
 // prepareFacts checks encoded edits against the inventory as it will be, and returns what makes them. That refuses nothing.
@@ -77,7 +78,7 @@ func (c *change) prepareFacts(data []byte, lines *topology.Inventory) (commit fu
 
 func (c *change) amend(edits iter.Seq[facts.Edit]) error {
 	revision := c.head.NextRevision()
-	amended, err := c.head.Facts.Amend(c.owners, revision, edits)
+	amended, err := c.head.Facts.Amend(c.owners.get(), revision, edits)
 	if err == nil {
 		err = c.keepForLargeEdit(revision, edits)
 	}
@@ -113,17 +114,32 @@ func (c *change) adoptFacts(listed *facts.Table, epoch *ActiveEpoch) error {
 			c.tx.Delete(c.head.livePageKey(number))
 		}
 	}
-	c.head.Facts, *c.owners = listed, *indexFacts(listed, epoch)
+	c.head.Facts, *c.owners = listed, indexAddresses(listed)
+	indexNames(listed, epoch)
 	return c.storeFacts()
 }
 
-// indexFacts returns a table's index. If there are any facts, it also starts on the index of names.
-// That takes seconds at 20 million lines. No window needs it, and the first edit of an address should not wait for all of it.
-func indexFacts(known *facts.Table, epoch *ActiveEpoch) *facts.Index {
+// An addressIndex is that of a table of facts. Its get waits until it is built.
+type addressIndex struct{ get func() *facts.Index }
+
+func builtIndex(x *facts.Index) addressIndex { return addressIndex{func() *facts.Index { return x }} }
+
+// At 20 million lines, the index of addresses and that of names each take over a second. No window needs them, but the first edit of an address needs both.
+// So they are built in the background, where a starting voter has time to spare while the log's guard runs.
+
+func indexAddresses(known *facts.Table) addressIndex {
+	index := addressIndex{sync.OnceValue(func() *facts.Index { return facts.NewIndex(known) })}
+	if !known.Empty() {
+		go index.get()
+	}
+	return index
+}
+
+// indexNames does nothing for a cluster with no facts, which is seldom edited.
+func indexNames(known *facts.Table, epoch *ActiveEpoch) {
 	if !known.Empty() && epoch != nil {
 		go epoch.Inventory.Lookup("")
 	}
-	return facts.NewIndex(known)
 }
 
 func (c *change) storeFacts() error {

@@ -220,7 +220,7 @@ func (s *SwapEdit) swap(c *change) error {
 		c.tx.Delete(h.livePageKey(page))
 	}
 	c.forgetLargeEdit()
-	h.Facts, *c.owners, h.secondSlots = e.shadow, *e.settlement.Index(), slots
+	h.Facts, *c.owners, h.secondSlots = e.shadow, builtIndex(e.settlement.Index()), slots
 	var committees []int
 	for active := range h.Epochs {
 		for len(committees) < len(active.Committees) {

@@ -97,7 +97,7 @@ func (s *Store) watchedIn(r raftlog.Reader, head *Head, ids []uint32, from int64
 		if issued, found := s.issued.Load(number); found && lasting {
 			return ids[0] < issued.(uint32), nil
 		}
-		epoch, err := epochReader{r, map[uint64]*placement.Epoch{}}.read(number)
+		epoch, err := epochReader{r, map[uint64]*placement.Epoch{}, placement.UnmarshalWithoutFacts}.read(number)
 		if err != nil {
 			return false, err
 		}

@@ -1,13 +1,15 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"weak"
 
-	"github.com/quorvet/quorvet/internal/model/facts"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
@@ -60,7 +62,7 @@ type Store struct {
 	head     Head
 	bases    bases
 	missed   []MissedWindow // that have keys
-	owners   *facts.Index
+	owners   addressIndex
 	silences silenceBook
 	journal  incidentJournal
 	position Position
@@ -76,7 +78,7 @@ type publication struct {
 
 // NewStore returns an empty store that reads through read, which is a log's Read.
 func NewStore(read func(func(raftlog.Reader) error) error) *Store {
-	s := &Store{read: read, owners: facts.NewIndex(nil)}
+	s := &Store{read: read, owners: indexAddresses(nil)}
 	s.published.Store(&publication{head: &Head{}, outdated: make(chan struct{})})
 	return s
 }
@@ -91,7 +93,8 @@ func (s *Store) Load(r raftlog.Reader) error {
 	if err := head.recoverLateChain(r); err != nil {
 		return err
 	}
-	if err := head.loadEpochs(r); err != nil {
+	owners, err := head.loadLines(r)
+	if err != nil {
 		return err
 	}
 	s.lastRead.Store(nil)
@@ -114,20 +117,37 @@ func (s *Store) Load(r raftlog.Reader) error {
 	if head.Pins, err = loadPins(r); err != nil {
 		return err
 	}
-	faults, err := loadFaults(r)
-	if head.Faults = faults; err != nil {
-		return err
-	}
-	if err := errors.Join(head.loadFacts(r), head.loadRevisions(r), load(r, keyTallies, &head.tallies)); err != nil {
+	if err := errors.Join(head.loadRevisions(r), load(r, keyTallies, &head.tallies)); err != nil {
 		return err
 	}
 	if err := s.silences.load(r, head.silenceHorizon()); err != nil {
 		return err
 	}
-	s.owners = indexFacts(head.Facts, head.Current)
+	indexNames(head.Facts, head.Current)
 	bases, err := lastBases(r, head.Last)
-	s.head, s.bases, s.missed = head, bases, missed
+	s.head, s.bases, s.missed, s.owners = head, bases, missed, owners
 	return errors.Join(err, s.loadPosition(r))
+}
+
+// loadLines reads all that grows with the lines. That is nearly all of a start, so it takes two cores.
+func (h *Head) loadLines(r raftlog.Reader) (owners addressIndex, _ error) {
+	var beside errgroup.Group
+	beside.Go(func() (err error) {
+		if err := h.loadFacts(r); err != nil {
+			return err
+		}
+		owners = indexAddresses(h.Facts)
+		h.Faults, err = loadFaults(r)
+		return err
+	})
+	if err := cmp.Or(h.loadEpochs(r), beside.Wait()); err != nil {
+		return owners, err
+	}
+	if listed := h.takeListed(); h.Facts == nil { // Up to 0.4.0 the epochs held the addresses, and no table was stored.
+		h.Facts, h.factsUnstored = listed, listed != nil
+		return indexAddresses(listed), nil
+	}
+	return owners, h.loadLargeEdit(r)
 }
 
 // Apply implements raftlog.Machine.
@@ -136,7 +156,7 @@ func (s *Store) Apply(tx raftlog.Tx, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &change{tx: tx, head: &s.head, bases: &s.bases, missed: &s.missed, owners: s.owners, silences: &s.silences, journal: &s.journal}
+	c := &change{tx: tx, head: &s.head, bases: &s.bases, missed: &s.missed, owners: &s.owners, silences: &s.silences, journal: &s.journal}
 	if s.head.factsUnstored {
 		if err := c.storeFacts(); err != nil {
 			return nil, err

@@ -30,10 +30,20 @@ func (v *Inventory) Amend() *Amendment {
 
 // AddPlace takes a place that the inventory does not have. It keeps copies of the names.
 func (a *Amendment) AddPlace(place Place) uint32 {
-	place = Place{a.part(place.Region), a.part(place.Node), a.part(place.Port)}
+	return a.addPlace(Place{a.part(place.Region), a.part(place.Node), a.part(place.Port)})
+}
+
+func (a *Amendment) addPlace(place Place) uint32 {
 	id, groups := a.places.Add(place), [levels]GroupID{NoGroup, NoGroup, NoGroup}
+	before := a.places.At(id - 1) // It is empty for the first.
 	for level := range levels {
-		if prefix, named := place.upTo(level); named {
+		prefix, named := place.upTo(level)
+		prefixBefore, _ := before.upTo(level)
+		switch {
+		case !named:
+		case level != Port && prefix == prefixBefore: // A node's ports mostly follow each other, which spares the search.
+			groups[level] = a.groupsOf.At(id - 1)[level]
+		default:
 			groups[level] = GroupID(a.groupFor(level, prefix, id))
 		}
 	}

@@ -51,7 +51,16 @@ func (v *Inventory) AppendNames(body []byte) (parts [][]byte) {
 
 // ReadPlace reads one of the places that AppendPlaces wrote.
 func (a *Amendment) ReadPlace(d *varints.Reader) {
-	a.AddPlace(Place{Region: d.Text(), Node: d.Text(), Port: d.Text()})
+	a.addPlace(Place{Region: a.readPart(d), Node: a.readPart(d), Port: a.readPart(d)})
+}
+
+// readPart allocates only for a name that is new.
+func (a *Amendment) readPart(d *varints.Reader) string {
+	name := d.Borrow(d.Count())
+	if kept, known := a.parts[string(name)]; known {
+		return kept
+	}
+	return a.part(string(name))
 }
 
 // SkipPlaces passes over what AppendPlaces wrote.
@@ -64,13 +73,11 @@ func ReadLines(d *varints.Reader) *Amendment {
 		a.ReadPlace(d)
 	}
 	a.readNames(d)
-	places := make([]uint32, a.Len())
-	var place uint32
-	for id := range places {
-		place = d.Step(place, a.places.Len())
-		places[id] = place
-	}
-	a.placeOf = paged.Of(places)
+	var last uint32
+	a.placeOf = paged.Filled(a.Len(), func(places []uint32) {
+		d.Steps(places, last, a.places.Len())
+		last = places[len(places)-1]
+	})
 	return a
 }
 
@@ -93,9 +100,9 @@ func (a *Amendment) readNames(d *varints.Reader) {
 func (a *Amendment) Activate(lines lineset.Bitmap) {
 	a.active = lines
 	sizes := make([]int32, a.places.Len())
-	for line, place := range a.placeOf.All {
-		if lines.Has(line) {
-			sizes[place]++
+	for run, place := range a.placeOf.Runs {
+		if active := lines.CountRange(run.From, run.To); active > 0 { // A malformed inventory may have lines and no place.
+			sizes[place] += int32(active)
 		}
 	}
 	for place, size := range sizes {

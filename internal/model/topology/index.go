@@ -10,18 +10,19 @@ import (
 
 // hashIndex is an open-addressed table from a key to its latest id in [from, to). The keys are kept elsewhere.
 // At least a quarter of its slots are free, and hold 0. The others hold id+1
-// under four bits of the key's hash, which spare most looks at other keys.
+// under as many bits of the key's hash as fit, which spare most looks at other keys.
 type hashIndex[K comparable] struct {
 	from, to uint32
 	seed     maphash.Seed
 	slots    []uint32
+	// idMask has room for any id that the slots have room for.
+	idMask uint32
 }
-
-// idMask has room for MaxLines.
-const idMask = 1<<28 - 1
 
 func (x *hashIndex[K]) build(keyOf func(uint32) K) {
 	x.seed, x.slots = maphash.MakeSeed(), make([]uint32, 1<<bits.Len(4*uint(x.to-x.from)/3))
+	x.idMask = 1<<bits.Len(uint(x.from)+3*uint(len(x.slots))/4) - 1
+	clear(x.slots) // Fresh memory that is read before it is written takes two page faults.
 	// Each key's first slot misses the processor's cache. Read in a tight loop, those misses overlap.
 	const batch = 256
 	var hashes [batch]uint64
@@ -35,36 +36,35 @@ func (x *hashIndex[K]) build(keyOf func(uint32) K) {
 		}
 		runtime.KeepAlive(read)
 		for i := range count {
-			x.enter(keyOf, from+i)
+			x.enter(keyOf, from+i, hashes[i])
 		}
 	}
 }
 
-// slot returns the slot that holds key, or the free one where it belongs, and the key's bits of hash.
-func (x *hashIndex[K]) slot(keyOf func(uint32) K, key K) (slot *uint32, tag uint32) {
-	hash, mask := maphash.Comparable(x.seed, key), uint64(len(x.slots)-1)
-	tag = uint32(hash>>32) &^ idMask
-	for i := hash; ; i++ {
-		if slot = &x.slots[i&mask]; *slot == 0 || *slot&^idMask == tag && keyOf(*slot&idMask-1) == key {
-			return slot, tag
+// slot returns the slot that holds the key with a hash, or the free one where it belongs. isKey says whether an id has that key.
+func (x *hashIndex[K]) slot(hash uint64, isKey func(id uint32) bool) *uint32 {
+	for i, mask := hash, uint64(len(x.slots)-1); ; i++ {
+		if slot := &x.slots[i&mask]; *slot == 0 || *slot&^x.idMask == x.tagOf(hash) && isKey(*slot&x.idMask-1) {
+			return slot
 		}
 	}
 }
 
-func (x *hashIndex[K]) enter(keyOf func(uint32) K, id uint32) {
-	slot, tag := x.slot(keyOf, keyOf(id))
-	*slot = tag | (id + 1)
+func (x *hashIndex[K]) tagOf(hash uint64) uint32 { return uint32(hash>>32) &^ x.idMask }
+
+func (x *hashIndex[K]) enter(keyOf func(uint32) K, id uint32, hash uint64) {
+	*x.slot(hash, func(other uint32) bool { return keyOf(other) == keyOf(id) }) = x.tagOf(hash) | (id + 1)
 }
 
 func (x *hashIndex[K]) find(keyOf func(uint32) K, key K) (uint32, bool) {
 	if x.from == x.to {
 		return 0, false
 	}
-	slot, _ := x.slot(keyOf, key)
+	slot := x.slot(maphash.Comparable(x.seed, key), func(id uint32) bool { return keyOf(id) == key })
 	if *slot == 0 {
 		return 0, false
 	}
-	return *slot&idMask - 1, true
+	return *slot&x.idMask - 1, true
 }
 
 // grow takes in the next id.
@@ -72,7 +72,7 @@ func (x *hashIndex[K]) grow(keyOf func(uint32) K) {
 	if x.to++; 4*int(x.to-x.from) > 3*len(x.slots) {
 		x.build(keyOf)
 	} else {
-		x.enter(keyOf, x.to-1)
+		x.enter(keyOf, x.to-1, maphash.Comparable(x.seed, keyOf(x.to-1)))
 	}
 }
 

@@ -23,8 +23,8 @@ func (v *Inventory) Prefetch(ids []uint32, names []string) []uint32 {
 	first := len(ids)
 	for _, hash := range hashes {
 		for i := hash; x.slots[i&mask] != 0; i++ {
-			if slot := x.slots[i&mask]; slot&^idMask == uint32(hash>>32)&^idMask {
-				ids = append(ids, slot&idMask-1)
+			if slot := x.slots[i&mask]; slot&^x.idMask == x.tagOf(hash) {
+				ids = append(ids, slot&x.idMask-1)
 				break
 			}
 		}

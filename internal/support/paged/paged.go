@@ -18,12 +18,12 @@ type List[T comparable] struct {
 	length uint32
 }
 
-// Of returns a list with a copy of some values.
-func Of[T comparable](values []T) List[T] {
-	p := List[T]{length: uint32(len(values))}
-	for some := range slices.Chunk(values, pageSize) {
+// Filled returns a list of some length. fill is given each stretch of it in turn, to write its values.
+func Filled[T comparable](length int, fill func(values []T)) List[T] {
+	p := List[T]{length: uint32(length)}
+	for from := 0; from < length; from += pageSize {
 		page := new([pageSize]T)
-		copy(page[:], some)
+		fill(page[:min(pageSize, length-from)])
 		p.pages, p.own = append(p.pages, page), append(p.own, true)
 	}
 	return p
@@ -84,6 +84,35 @@ func (p *List[T]) All(yield func(uint32, T) bool) {
 	for from := uint32(0); from < p.length; from += pageSize {
 		for i, value := range cmp.Or(p.page(from/pageSize), &zeros)[:min(pageSize, p.length-from)] {
 			if !yield(from+uint32(i), value) {
+				return
+			}
+		}
+	}
+}
+
+// A Run is the indexes from From up to but not including To.
+type Run struct{ From, To uint32 }
+
+// Runs yields the whole list in order, as runs of equal values. Neighbouring runs may have the same value.
+func (p *List[T]) Runs(yield func(Run, T) bool) {
+	var zeros [pageSize]T
+	for from := uint32(0); from < p.length; from += pageSize {
+		for run, value := range RunsIn(cmp.Or(p.page(from/pageSize), &zeros)[:min(pageSize, p.length-from)]) {
+			if !yield(Run{from + run.From, from + run.To}, value) {
+				return
+			}
+		}
+	}
+}
+
+// RunsIn is Runs for a slice.
+func RunsIn[T comparable](values []T) iter.Seq2[Run, T] {
+	return func(yield func(Run, T) bool) {
+		for from, to := 0, 0; from < len(values); from = to {
+			for to < len(values) && values[to] == values[from] {
+				to++
+			}
+			if !yield(Run{uint32(from), uint32(to)}, values[from]) {
 				return
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
+	"slices"
 )
 
 // ErrMalformed is what End returns.
@@ -56,6 +58,16 @@ func (d *Reader) Take(n int) []byte {
 	return taken
 }
 
+// Borrow is Take, for bytes that are not used after the next read.
+func (d *Reader) Borrow(n int) []byte {
+	if d.failed || n > d.body.Buffered() {
+		return d.Take(n)
+	}
+	borrowed, _ := d.body.Peek(n) // This reads nothing, so it cannot fail.
+	d.Skip(n)
+	return borrowed
+}
+
 // Text reads what AppendText wrote.
 func (d *Reader) Text() string { return string(d.Take(d.Count())) }
 
@@ -78,12 +90,63 @@ func (d *Reader) uvarint() (uint64, error) {
 
 // Step reads a value below limit, which is stored as a step from the last.
 func (d *Reader) Step(last uint32, limit int) uint32 {
-	folded, err := d.uvarint() // The sign is in the lowest bit.
-	value := int64(last) + (int64(folded>>1) ^ -int64(folded&1))
+	folded, err := d.uvarint()
+	value := int64(last) + unfold(folded)
 	if d.failed = d.failed || err != nil || value < 0 || value >= int64(limit); d.failed {
 		return 0
 	}
 	return uint32(value)
+}
+
+// unfold returns a number whose sign is stored in the lowest bit.
+func unfold(folded uint64) int64 { return int64(folded>>1) ^ -int64(folded&1) }
+
+// Numbers fills a list as calls of Number would, several times sooner. The limit must fit in 32 bits.
+func (d *Reader) Numbers(into []uint32, limit int) {
+	for rest := into; len(rest) > 0 && !d.failed; {
+		if rest = rest[d.shortNumbers(rest):]; len(rest) > 0 {
+			rest[0], rest = uint32(d.Number(math.MaxUint32)), rest[1:]
+		}
+	}
+	if len(into) > 0 && int(slices.Max(into)) > limit {
+		d.Fail()
+	}
+	if d.failed {
+		clear(into)
+	}
+}
+
+// shortNumbers reads numbers for as long as they are in the buffer and have two bytes at most. It returns how many.
+func (d *Reader) shortNumbers(into []uint32) (count int) {
+	buffered, _ := d.body.Peek(d.body.Buffered()) // This reads nothing, so it cannot fail.
+	at := 0
+	for ; count < len(into) && at+1 < len(buffered); count++ {
+		first, second := uint32(buffered[at]), uint32(buffered[at+1])
+		if first < 0x80 {
+			into[count], at = first, at+1
+		} else if second < 0x80 {
+			into[count], at = first&0x7f|second<<7, at+2
+		} else {
+			break
+		}
+	}
+	d.Skip(at)
+	return count
+}
+
+// Steps fills a list as calls of Step would, several times sooner. The limit must fit in 31 bits.
+func (d *Reader) Steps(into []uint32, last uint32, limit int) {
+	d.Numbers(into, math.MaxUint32)
+	value := int64(last)
+	for i, folded := range into {
+		if value += unfold(uint64(folded)); value < 0 || value >= int64(limit) {
+			d.Fail()
+		}
+		into[i] = uint32(value)
+	}
+	if d.failed {
+		clear(into)
+	}
 }
 
 // Skip passes over so many bytes.
