@@ -1,7 +1,6 @@
 package window
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -65,58 +64,53 @@ func (t *tally) noteGraded(set *wire.AlertList) {
 	}
 }
 
-// gradedSet encodes the candidates from a level on, and returns their lines too. Each core takes some of the
-// views, and notes their grades in a byte for each line. One pass over those then puts the alerts in order.
+// gradedSet encodes the candidates from a level on, and returns their lines too. Each core takes a stretch of the board's lines.
 func (t *tally) gradedSet(least fdr.LogE, grades []wire.Strength) (packed []byte, alerted lineset.Bitmap) {
-	var marks [fdr.LogEs]byte // 0 for no alert, and otherwise one more than the grade
+	var marks gradeMarks
 	for level := least; level < fdr.LogEs; level++ {
-		above, isGrade := slices.BinarySearch(grades, strengths()[level])
-		marks[level] = byte(above)
-		if isGrade {
-			marks[level]++
+		grade, begins := slices.BinarySearch(grades, strengths()[level])
+		if !begins {
+			grade--
 		}
+		marks[level] = markOfAlert | uint16(byte(grade))
 	}
-	byLine := make([]byte, (t.activeEpoch.Inventory.Len()+63)/64*64)
+	byLine := t.board.byLine
+	alerted = lineset.NewBitmap(len(byLine))
+	indexes, stretches := make([]byte, len(byLine)), make([][]byte, cores.Count())
 	var workers sync.WaitGroup
-	count := cores.Count()
-	for worker := range count {
-		workers.Go(func() {
-			var positions []uint32
-			for i := worker * len(t.committees) / count; i < (worker+1)*len(t.committees)/count; i++ {
-				v, lines := t.committees[i].view, t.activeEpoch.Committees[i].Lines
-				if v == nil {
-					continue
-				}
-				positions, _, _ = lineset.DecodePacked(positions, v.candidates.positions, len(lines)) // unpack has checked them.
-				for j, position := range positions {
-					byLine[lines[position]] = marks[v.candidates.level(j)]
-				}
-			}
-		})
+	for i := range stretches {
+		from, to := i*len(alerted)/len(stretches), (i+1)*len(alerted)/len(stretches)
+		workers.Go(func() { stretches[i] = marks.sift(byLine[64*from:64*to], alerted[from:to], indexes[64*from:]) })
 	}
 	workers.Wait()
-	alerted, indexes := squeeze(byLine)
+	indexes = stretches[0]
+	for _, stretch := range stretches[1:] {
+		indexes = append(indexes, stretch...) // That only closes a gap.
+	}
 	return wire.AppendGraded(nil, alerted.AppendPacked(nil), indexes, grades), alerted
 }
 
-// squeeze returns which of some marks are not 0, and those marks less one, in the same memory. They come in whole words of 64, and are under 128.
-func squeeze(marks []byte) (marked lineset.Bitmap, lessOne []byte) {
-	const ones, tops = 0x0101010101010101, 0x8080808080808080
-	marked, kept := lineset.NewBitmap(len(marks)), 0
-	for at := 0; at < len(marks); at += 8 {
-		eight := binary.LittleEndian.Uint64(marks[at:])
-		set := (eight + 127*ones) & tops >> 7 // A one in each byte that is not 0
-		marked[at/64] |= set * 0x0102040810204080 >> 56 << (at % 64)
-		eight -= set
-		if set == ones {
-			binary.LittleEndian.PutUint64(marks[kept:], eight)
-			kept += 8
+// gradeMarks has 0 for each level that does not alert, and otherwise markOfAlert and its grade's index. Every index fits, so none is checked.
+type gradeMarks [1 << 16]uint16
+
+const markOfAlert = 1 << 8
+
+// sift notes which of some lines alert, and returns their grades' indexes, at the start of some room. The lines come in whole words of 64.
+func (marks *gradeMarks) sift(levels []fdr.LogE, alerted lineset.Bitmap, room []byte) (indexes []byte) {
+	kept := 0
+	for at := range alerted {
+		some, out := (*[64]fdr.LogE)(levels[64*at:]), (*[64]byte)(room[kept:])
+		if *some == [64]fdr.LogE{} {
 			continue
 		}
-		for ; set != 0; set, eight = set>>8, eight>>8 {
-			marks[kept] = byte(eight)
-			kept += int(set & 1)
+		var word, n uint64
+		for _, level := range some { // A branch would be mispredicted.
+			mark := uint64(marks[level])
+			out[n%64] = byte(mark)
+			n += mark / markOfAlert
+			word = word>>1 | mark/markOfAlert<<63
 		}
+		alerted[at], kept = word, kept+int(n)
 	}
-	return marked, marks[:kept]
+	return room[:kept]
 }

@@ -44,7 +44,7 @@ func TestAStormsGradesChangeNoDecision(t *testing.T) {
 					view.Candidates, candidates = append(view.Candidates, fdr.Candidate{Line: uint32(position), E: e}), append(candidates, fdr.Candidate{Line: line, E: e})
 				}
 			}
-			all.Views = append(all.Views, pack(reports.Pick{Committee: i, Seats: 1<<21 - 1}, 1<<21-1, view))
+			all.Views = append(all.Views, pack(rule, reports.Pick{Committee: i, Seats: 1<<21 - 1}, 1<<21-1, view))
 		}
 		leader := newTally(head, reports.Key{}, 1)
 		must.Do(leader.take(1, time.Time{}, &all))

@@ -34,7 +34,7 @@ func (t *tally) everyPosition(lines []uint32) []uint32 {
 }
 
 func (t *tally) doubt(among func(lines []uint32) []uint32) {
-	t.phase, t.calledAt = open, time.Time{}
+	t.phase, t.calledAt, t.board = open, time.Time{}, nil
 	for i := range t.committees {
 		c, lines := &t.committees[i], t.activeEpoch.Committees[i].Lines
 		if c.doubts, c.wanted, c.fetching = among(lines), false, false; len(c.doubts) == len(lines) {
@@ -211,7 +211,7 @@ func (t *tally) resolve(committee int, v *view) {
 			c.weak[i].highest = e.level
 		}
 	}
-	all, before := joinEvidence(t.evidence(committee, v, nil), c.weak), c.doubts
+	all, before := joinEvidence(t.evidence(committee, v, noneAlerting), c.weak), c.doubts
 	var doubts []uint32
 	c.weak = nil
 	for _, e := range all {

@@ -1,9 +1,8 @@
 package window
 
 import (
-	"encoding/binary"
-	"errors"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
@@ -97,7 +96,8 @@ type packedView struct {
 	Awaited int
 	// Unsure is as in fdr.View.
 	Unsure bool
-	// Lists has the candidates, two bytes of level for each, and then the blind, undecided, contested, barely contested and off lines.
+	// Lists has the candidates with their levels (see [levelled]), and then the blind, off, undecided, contested and barely contested lines.
+	// The last two are mostly the same as the list before, so each has only the lines in which it differs.
 	Lists []byte
 	// Possible has those lines of fdr.View in the form of the candidates, if there are any.
 	Possible []byte
@@ -112,57 +112,75 @@ type view struct {
 	blind, undecided, contested, barely, off []uint32
 	places                                   []fdr.PlaceCandidate
 	candidates, possible                     levelled
+	// weight is its size with two bytes for each level. Unlike its packed size, that is in proportion to the reports behind it.
+	weight int
 }
 
 // unsettled reports whether the reports that a view lacks could make some line alert, or end its blindness.
 func (v *view) unsettled() bool { return v.unsure || v.possible.len() > 0 }
 
-// levelled is a packed set of positions, and two bytes of level for each.
-type levelled struct{ positions, levels []byte }
-
 // mergeBatch merges some of a committee's reports, while the rest of the awaited ones may still come.
 func mergeBatch(active *state.ActiveEpoch, batch reports.Batch, counted, awaited uint64) (view packedView) {
 	batch.Decode(active, func(reports []*fdr.Report) {
 		lines := len(active.Committees[batch.Committee].Lines)
-		view = pack(batch.Pick, counted, active.Merger.MergeAwaiting(lines, reports, count(awaited&^batch.Seats)))
+		view = pack(active.Merger, batch.Pick, counted, active.Merger.MergeAwaiting(lines, reports, count(awaited&^batch.Seats)))
 	})
 	return view
 }
 
-func pack(pick reports.Pick, counted uint64, v fdr.View) packedView {
-	p := packedView{Pick: pick, Counted: counted, Degraded: v.Degraded, Unsure: v.Unsure, Places: v.Places, Lists: packLevelled(v.Candidates)}
-	for _, list := range [][]uint32{v.Blind, v.Undecided, v.Contested, v.BarelyContested, v.Off} {
-		p.Lists = lineset.AppendPacked(p.Lists, list)
+func pack(rule *fdr.Rule, pick reports.Pick, counted uint64, v fdr.View) packedView {
+	p := packedView{Pick: pick, Counted: counted, Degraded: v.Degraded, Unsure: v.Unsure, Places: v.Places}
+	l := listings.Get().(*listing)
+	defer listings.Put(l)
+	l.fill(v.Candidates)
+	roundPlentiful(rule, l.levels)
+	l.packed = l.appendTo(l.packed[:0])
+	for _, list := range [][]uint32{v.Blind, v.Off, v.Undecided, lineset.Xor(v.Undecided, v.Contested), lineset.Xor(v.Contested, v.BarelyContested)} {
+		l.packed = lineset.AppendPacked(l.packed, list)
 	}
+	p.Lists = slices.Clone(l.packed)
 	if len(v.Possible) > 0 {
-		p.Possible = packLevelled(v.Possible)
+		l.fill(v.Possible)
+		l.packed = l.appendTo(l.packed[:0])
+		p.Possible = slices.Clone(l.packed)
 	}
 	return p
 }
 
-func packLevelled(lines []fdr.Candidate) []byte {
-	positions := make([]uint32, len(lines))
-	for i, c := range lines {
-		positions[i] = c.Line
+// roundPlentiful rounds a storm's strongest candidates down to the strengths that readers get, which saves their fine parts.
+// It takes only lines that reach [fdr.Rule.Plenty] for their own number. Those alert whatever other committees say, and the rule then
+// only counts them, so the set stays the same to the bit. A line that reaches a clear fault's level still does.
+func roundPlentiful(rule *fdr.Rule, levels []fdr.LogE) {
+	if len(levels) < fdr.ManyOutliers {
+		return
 	}
-	packed := lineset.AppendPacked(make([]byte, 0, 64+5*len(positions)/2), positions)
-	for _, c := range lines {
-		packed = binary.LittleEndian.AppendUint16(packed, uint16(c.E.LogE()))
+	var counts [256]int
+	strength := strengths()
+	for _, level := range levels {
+		counts[strength[level]]++
 	}
-	return packed
-}
-
-func cutLevelled(data []byte, lines int, scratch *[]uint32) (_ levelled, rest []byte, err error) {
-	positions, rest, err := lineset.DecodePacked(*scratch, data, lines)
-	if err != nil || len(rest) < 2*len(positions) {
-		return levelled{}, nil, errors.Join(errors.New("malformed view"), err)
+	from, reaching := 0, len(levels)
+	for ; reaching > 0 && lowestLevels[from].E() < rule.Plenty(reaching); from++ {
+		reaching -= counts[from]
 	}
-	*scratch = positions
-	return levelled{data[:len(data)-len(rest)], rest[:2*len(positions)]}, rest[2*len(positions):], nil
+	if reaching == 0 {
+		return
+	}
+	least, clear := lowestLevels[from], rule.Clear().LogE()
+	for i, level := range levels {
+		rounded := lowestLevels[strength[level]]
+		if level >= clear {
+			rounded = max(rounded, clear)
+		}
+		if level < least {
+			rounded = level
+		}
+		levels[i] = rounded
+	}
 }
 
 // unpack decodes a view of a committee with so many lines.
-func (p packedView) unpack(lines int, scratch *[]uint32) (*view, error) {
+func (p packedView) unpack(lines int, scratch *listing) (*view, error) {
 	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional, awaited: p.Awaited, unsure: p.Unsure, places: p.Places}
 	candidates, rest, err := cutLevelled(p.Lists, lines, scratch)
 	if v.candidates = candidates; err == nil && len(p.Possible) > 0 {
@@ -171,36 +189,23 @@ func (p packedView) unpack(lines int, scratch *[]uint32) (*view, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, list := range []*[]uint32{&v.blind, &v.undecided, &v.contested, &v.barely, &v.off} {
+	v.weight = len(candidates.positions) + 2*candidates.len() + len(rest)
+	for _, list := range []*[]uint32{&v.blind, &v.off, &v.undecided, &v.contested, &v.barely} {
 		if *list, rest, err = lineset.DecodePacked(nil, rest, lines); err != nil {
 			return nil, err
 		}
 	}
+	v.contested = changed(v.undecided, v.contested)
+	v.barely = changed(v.contested, v.barely)
 	return v, nil
 }
 
-func (l levelled) len() int { return len(l.levels) / 2 }
-
-// level returns that of the line with the given index.
-func (l levelled) level(i int) fdr.LogE { return fdr.LogE(binary.LittleEndian.Uint16(l.levels[2*i:])) }
-
-// countInto adds the levels to a histogram. A storm's dead lines all have the same, so it takes four at a time.
-func (l levelled) countInto(counts *fdr.Histogram) {
-	levels := l.levels
-	for ; len(levels) >= 8; levels = levels[8:] {
-		four := binary.LittleEndian.Uint64(levels)
-		if four == bits.RotateLeft64(four, 16) {
-			counts[uint16(four)] += 4
-			continue
-		}
-		counts[uint16(four)]++
-		counts[uint16(four>>16)]++
-		counts[uint16(four>>32)]++
-		counts[uint16(four>>48)]++
+// changed returns a list with some lines added or taken out. It may be the same memory.
+func changed(list, differences []uint32) []uint32 {
+	if len(differences) == 0 {
+		return list
 	}
-	for ; len(levels) > 0; levels = levels[2:] {
-		counts[binary.LittleEndian.Uint16(levels)]++
-	}
+	return lineset.Xor(list, differences)
 }
 
 func count(seats uint64) int { return bits.OnesCount64(seats) }

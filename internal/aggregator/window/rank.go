@@ -34,21 +34,22 @@ var strengths = sync.OnceValue(func() (table *[fdr.LogEs]wire.Strength) {
 
 // rank takes the global step over the best views.
 func (t *tally) rank() *rankedSet {
-	var counts fdr.Histogram
-	for i := range t.committees {
-		if v := t.committees[i].view; v != nil {
-			v.candidates.countInto(&counts)
-		}
+	for i := range t.committees { // A quarantine may have taken a view away.
+		t.post(i)
 	}
-	least, alerts := t.activeEpoch.Merger.Threshold(&counts)
+	counts := &t.board.counts
+	least, alerts := t.activeEpoch.Merger.Threshold(counts)
 	set := &rankedSet{Alerts: alerts}
 	var alerted lineset.Bitmap
 	if alerts < gradedFrom {
 		set.Packed, alerted = t.exactSet(least, alerts)
 	} else {
-		set.Packed, alerted = t.gradedSet(least, t.grades(&counts, least, alerts))
+		set.Packed, alerted = t.gradedSet(least, t.grades(counts, least, alerts))
 	}
-	t.nameTheRest(set, alerted)
+	for least > 0 && counts[least-1] == 0 { // That lets in no other line, and makes it plain of more views that all theirs alert.
+		least--
+	}
+	t.nameTheRest(set, alerting{alerted, least})
 	set.Annex.Off = t.offLines()
 	set.Annex.Places = pooled.Rank(t.activeEpoch.Epoch, t.activeEpoch.Merger, t.placesOf)
 	return set
@@ -58,14 +59,18 @@ func (t *tally) rank() *rankedSet {
 func (t *tally) exactSet(least fdr.LogE, count int) (packed []byte, alerted lineset.Bitmap) {
 	alerts, strength := make([]wire.Alert, 0, count), strengths()
 	alerted = lineset.NewBitmap(t.activeEpoch.Inventory.Len())
-	t.eachView(func(v *view, lines, candidates []uint32) {
-		for j, position := range candidates {
-			if level := v.candidates.level(j); level >= least {
+	for i, v := range t.board.posted {
+		if v == nil {
+			continue
+		}
+		l, lines := t.list(i, &v.candidates), t.activeEpoch.Committees[i].Lines
+		for j, position := range l.positions {
+			if level := l.levels[j]; level >= least {
 				alerts = append(alerts, wire.Alert{Line: lines[position], E: strength[level]})
 				alerted.Add(lines[position])
 			}
 		}
-	})
+	}
 	places, values := alerted.Positions(), make([]byte, count)
 	for _, alert := range alerts {
 		values[places.Of(alert.Line)] = byte(alert.E)
@@ -114,23 +119,19 @@ func ascending(alerts []wire.Alert, limit int) []wire.Alert {
 	return sorted[:last+1]
 }
 
-// eachView visits the best views, with their committees' lines and their candidates' positions.
-func (t *tally) eachView(visit func(v *view, lines, candidates []uint32)) {
-	for i := range t.committees {
-		if v := t.committees[i].view; v != nil {
-			visit(v, t.activeEpoch.Committees[i].Lines, t.positions(i, v.candidates))
-		}
-	}
+// alerting is the lines of a set that is being made, and the level from which its views' candidates are among them.
+type alerting struct {
+	lineset.Bitmap
+	least fdr.LogE
 }
 
-// positions unpacks those of a view's list. They hold until the next call, since a storm's would take much memory.
-func (t *tally) positions(committee int, l levelled) []uint32 {
-	if l.len() == 0 {
-		return nil
-	}
-	t.scratch, _, _ = lineset.DecodePacked(t.scratch, l.positions, len(t.activeEpoch.Committees[committee].Lines)) // unpack has checked them.
-	return t.scratch
+// hasAll reports whether it is plain from a view that each of its committee's lines alerts.
+func (a alerting) hasAll(v *view, lines []uint32) bool {
+	return v.candidates.len() == len(lines) && v.candidates.allReach(a.least)
 }
+
+// noneAlerting is that of no set.
+var noneAlerting = alerting{least: fdr.LogEs}
 
 type weakDoubt struct {
 	line    uint32
@@ -144,7 +145,7 @@ func (c *committee) heldUp() bool { return c.merged == 0 || c.away&c.counted&^c.
 
 // weakDoubts returns the lines that reports which are held up could make weak alerts. They may
 // be of any committee, since each alert that is added lowers the threshold for the rest.
-func (t *tally) weakDoubts(alerts int, alerted lineset.Bitmap) (doubts []weakDoubt) {
+func (t *tally) weakDoubts(alerts int, alerted alerting) (doubts []weakDoubt) {
 	if !slices.ContainsFunc(t.committees, func(c committee) bool { return c.counted != 0 && c.heldUp() }) {
 		return nil
 	}
@@ -175,7 +176,7 @@ func (t *tally) weakDoubts(alerts int, alerted lineset.Bitmap) (doubts []weakDou
 }
 
 // nameTheRest lists the lines that do not alert, and must not pass for healthy. Each of them counts as degraded, once.
-func (t *tally) nameTheRest(set *rankedSet, alerted lineset.Bitmap) {
+func (t *tally) nameTheRest(set *rankedSet, alerted alerting) {
 	blind, undecided := lineset.NewBitmap(t.activeEpoch.Inventory.Len()), lineset.NewBitmap(t.activeEpoch.Inventory.Len())
 	for i := range t.committees {
 		c, lines := &t.committees[i], t.activeEpoch.Committees[i].Lines
@@ -189,6 +190,9 @@ func (t *tally) nameTheRest(set *rankedSet, alerted lineset.Bitmap) {
 		set.Degraded, set.Reports = set.Degraded+c.view.degraded, set.Reports+count(c.view.seats)
 		for _, position := range c.view.blind {
 			blind.Add(lines[position])
+		}
+		if alerted.hasAll(c.view, lines) {
+			continue
 		}
 		for _, position := range c.view.undecided {
 			if line := lines[position]; !alerted.Has(line) {

@@ -284,7 +284,7 @@ func (s *siege) hold(p *post, m moment) {
 		batch, counted := make([]*fdr.Report, p.activeEpoch.Rule.PerLine), p.committees[pick.Committee].counted
 		eachSeat([]reports.Pick{pick}, func(at seat) { batch[at.seat] = p.reports[at] })
 		merged := p.activeEpoch.Merger.MergeAwaiting(len(p.activeEpoch.Committees[pick.Committee].Lines), batch, count(counted&^pick.Seats))
-		d.Views = append(d.Views, pack(pick, counted, merged))
+		d.Views = append(d.Views, pack(p.activeEpoch.Merger, pick, counted, merged))
 	}
 	if len(d.Held)+len(d.Views) > 0 || !d.Answers.IsZero() || d.Over {
 		s.carry(p, func() {

@@ -73,7 +73,7 @@ type tally struct {
 	phase       tallyPhase
 	committees  []committee
 	holders     map[uint64]*account
-	// viewBytes is the size of the committees' first views.
+	// viewBytes is the weight of the committees' first views.
 	viewBytes int
 	// thin counts the committees that have been thin, and awaitedLines the lines of those that have awaited seats.
 	thin, awaitedLines int
@@ -108,8 +108,11 @@ type tally struct {
 	// reign is the last in which the tally was settled.
 	reign int
 	// confirmed says that a commit has succeeded since the list was finished.
-	confirmed      bool
-	scratch, every []uint32
+	confirmed bool
+	// board is nil from the time that the set is committed.
+	board   *board
+	scratch listing
+	every   []uint32
 }
 
 // committee is the leader's knowledge of one. Each mask has a bit for each seat.
@@ -243,10 +246,11 @@ func (t *tally) takeView(packed packedView) error {
 		t.resolve(packed.Committee, v)
 	default:
 		if c.merged == 0 {
-			t.viewBytes += len(packed.Lists)
+			t.viewBytes += v.weight
 			t.awaitStrays(packed.Committee, v)
 		}
 		c.merged, c.view = v.seats, v
+		t.post(packed.Committee)
 	}
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
-	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -30,20 +29,27 @@ func (e evidence) ceiling() fdr.LogE {
 }
 
 // evidence lists a view's candidates, possible lines and undecided lines, by position. It leaves out those that have alerted, which in a storm are nearly all.
-func (t *tally) evidence(committee int, v *view, alerted lineset.Bitmap) []evidence {
+func (t *tally) evidence(committee int, v *view, alerted alerting) []evidence {
 	lines := t.activeEpoch.Committees[committee].Lines
+	if alerted.hasAll(v, lines) {
+		return nil
+	}
 	var candidates, possible, undecided []evidence
-	if alerted == nil {
+	if alerted.Bitmap == nil {
 		candidates = make([]evidence, 0, v.candidates.len())
 	}
-	for i, position := range t.positions(committee, v.candidates) {
-		if !alerted.Has(lines[position]) {
-			candidates = append(candidates, evidence{position, v.candidates.level(i), v.candidates.level(i)})
+	if !v.candidates.allReach(alerted.least) {
+		l := t.list(committee, &v.candidates)
+		for i, level := range l.levels {
+			if level < alerted.least {
+				candidates = append(candidates, evidence{l.positions[i], level, level})
+			}
 		}
 	}
-	for i, position := range t.positions(committee, v.possible) {
+	l := t.list(committee, &v.possible)
+	for i, position := range l.positions {
 		if !alerted.Has(lines[position]) {
-			possible = append(possible, evidence{position: position, highest: v.possible.level(i)})
+			possible = append(possible, evidence{position: position, highest: l.levels[i]})
 		}
 	}
 	for _, position := range v.undecided {

@@ -85,11 +85,11 @@ func (r *Rule) safe(ties []Tie, size uint64) bool {
 		return false
 	}
 	// What the sum must reach is convex in j, so the end of each tie is the only
-	// place to check. It grows by less than ample a line.
-	ample := 4 * r.threshold(size)
+	// place to check. It grows by less than plenty a line.
+	plenty := r.Plenty(int(size))
 	var j, sum uint64
 	for _, tie := range slices.Backward(ties) {
-		if tie.E >= ample {
+		if tie.E >= plenty {
 			break
 		}
 		j += tie.Lines
@@ -103,6 +103,9 @@ func (r *Rule) safe(ties []Tie, size uint64) bool {
 	}
 	return true
 }
+
+// Plenty returns the e-value beyond which more changes nothing among so many alerts, or among more. So many lines that reach it are a set by themselves.
+func (r *Rule) Plenty(alerts int) E { return 4 * r.threshold(uint64(alerts)) }
 
 func countLines(ties []Tie) (lines uint64) {
 	for _, tie := range ties {
