@@ -22,7 +22,7 @@ import (
 // callAs opens a connection for calls from one aggregator to another, and returns a way to see if they are answered.
 func callAs(t *testing.T, c *simcluster.Cluster, from, to int, lineage uint64) (answered func() bool) {
 	socket := must.Get(c.Network.Start(c.Aggregators[from].Host).Dial(t.Context(), "tcp", c.Aggregators[to].Address))
-	conn := tls.Client(socket, must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, from))).Credentials.ClientTLS("quorvet-peer/6"))
+	conn := tls.Client(socket, must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, from))).Credentials.ClientTLS("quorvet-peer/7"))
 	must.Get(conn.Write(binary.BigEndian.AppendUint64(nil, lineage)))
 	answers := bufio.NewReader(conn)
 	return func() bool {
