@@ -2,12 +2,14 @@ package window
 
 import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/pooled"
 )
 
-// board is what the rank needs of the best views' candidates. Each view is put on it as it comes, so little is left to do after the last.
+// board is what the rank needs of the best views. Each view is put on it as it comes, so little is left to do after the last.
 type board struct {
-	// posted has each committee's view as it is on the board.
+	// posted has each committee's view as it is on the board, and places what that says of ports and nodes.
 	posted     []*view
+	places     [][]pooled.Part
 	counts     fdr.Histogram
 	candidates int
 	// byLine has each line's level, or 0, in whole words of a bitmap. It is nil until there are candidates enough for a graded set.
@@ -17,7 +19,7 @@ type board struct {
 // post brings the board up to date with a committee's best view.
 func (t *tally) post(committee int) {
 	if t.board == nil {
-		t.board = &board{posted: make([]*view, len(t.committees))}
+		t.board = &board{posted: make([]*view, len(t.committees)), places: make([][]pooled.Part, len(t.committees))}
 	}
 	b, lines := t.board, t.activeEpoch.Committees[committee].Lines
 	old, v := b.posted[committee], t.committees[committee].view
@@ -27,7 +29,9 @@ func (t *tally) post(committee int) {
 	if old != nil {
 		b.remove(t.list(committee, &old.candidates), lines)
 	}
-	if b.posted[committee] = v; v != nil {
+	b.posted[committee], b.places[committee] = v, nil
+	if v != nil {
+		b.places[committee] = pooled.Parts(t.activeEpoch.Epoch, committee, v.places)
 		b.add(t.list(committee, &v.candidates), lines)
 	}
 	if b.byLine != nil || b.candidates < gradedFrom {

@@ -2,6 +2,7 @@ package window
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"math"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -26,7 +28,7 @@ func BenchmarkLargeLeader(b *testing.B) {
 	must.Do(err)
 	epoch := must.Get(placement.NewEpoch(inventory, collectors, must.Get(fdr.DefaultParams(lines, 21, placement.DefaultAlpha)), placement.Key{}))
 	head := &state.Head{Setup: state.Setup{Schedule: wire.Schedule{Window: 10 * time.Second}}, Current: &state.ActiveEpoch{Epoch: epoch, Merger: must.Get(fdr.NewRule(epoch.Rule))}}
-	for _, storm := range []madeUpStorm{{"calm", 0.001, 1e-5, 1e-14}, {"dead", 1, 1e-14, 1e-14}, {"varied", 1, 1e-4, 1e-14}, {"half", 0.5, 1e-4, 1e-14}, {"weak", 0.5, 3e-3, 1e-6}} {
+	for _, storm := range []madeUpStorm{{"calm", 0.001, 1e-5, 1e-14}, {"dead", 1, 1e-14, 1e-14}, {"ports", 1, 1e-14, 1e-14}, {"varied", 1, 1e-4, 1e-14}, {"half", 0.5, 1e-4, 1e-14}, {"weak", 0.5, 3e-3, 1e-6}} {
 		b.Run(storm.name, func(b *testing.B) {
 			random, bySize := rand.New(rand.NewPCG(6, 2)), map[int]packedView{}
 			views := make([]packedView, len(epoch.Committees))
@@ -37,6 +39,9 @@ func BenchmarkLargeLeader(b *testing.B) {
 				}
 				views[i] = bySize[size]
 				views[i].Committee = i
+				if storm.name == "ports" {
+					views[i].Places = packPlaces(deadPlaces(epoch, i))
+				}
 			}
 			var sent bytes.Buffer
 			encoder := gob.NewEncoder(&sent)
@@ -66,4 +71,16 @@ func BenchmarkLargeLeader(b *testing.B) {
 			b.ReportMetric(slowest.Seconds()*1e3, "ms-both-at-worst")
 		})
 	}
+}
+
+// deadPlaces calls all of a committee's ports and nodes dead.
+func deadPlaces(epoch *placement.Epoch, committee int) (places []fdr.PlaceCandidate) {
+	for lines := range slices.Chunk(epoch.Committees[committee].Lines, topology.LinesPerPort) {
+		at := epoch.Inventory.Place(lines[0])
+		for _, port := range []string{at.Port, ""} {
+			places = append(places, fdr.PlaceCandidate{Key: fdr.KeyOf(at.Region, at.Node, port).Dead(), E: fdr.One << 36})
+		}
+	}
+	slices.SortFunc(places, func(a, b fdr.PlaceCandidate) int { return cmp.Compare(a.Key, b.Key) })
+	return slices.Compact(places)
 }

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
 	"time"
@@ -101,7 +102,8 @@ type packedView struct {
 	Lists []byte
 	// Possible has those lines of fdr.View in the form of the candidates, if there are any.
 	Possible []byte
-	Places   []fdr.PlaceCandidate
+	// Places has each one's key in 8 bytes, and its level in 2.
+	Places []byte
 }
 
 // view is a packedView, unpacked. Its lists ascend by position.
@@ -129,7 +131,7 @@ func mergeBatch(active *state.ActiveEpoch, batch reports.Batch, counted, awaited
 }
 
 func pack(rule *fdr.Rule, pick reports.Pick, counted uint64, v fdr.View) packedView {
-	p := packedView{Pick: pick, Counted: counted, Degraded: v.Degraded, Unsure: v.Unsure, Places: v.Places}
+	p := packedView{Pick: pick, Counted: counted, Degraded: v.Degraded, Unsure: v.Unsure, Places: packPlaces(v.Places)}
 	l := listings.Get().(*listing)
 	defer listings.Put(l)
 	l.fill(v.Candidates)
@@ -181,7 +183,7 @@ func roundPlentiful(rule *fdr.Rule, levels []fdr.LogE) {
 
 // unpack decodes a view of a committee with so many lines.
 func (p packedView) unpack(lines int, scratch *listing) (*view, error) {
-	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional, awaited: p.Awaited, unsure: p.Unsure, places: p.Places}
+	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional, awaited: p.Awaited, unsure: p.Unsure, places: unpackPlaces(p.Places)}
 	candidates, rest, err := cutLevelled(p.Lists, lines, scratch)
 	if v.candidates = candidates; err == nil && len(p.Possible) > 0 {
 		v.possible, _, err = cutLevelled(p.Possible, lines, scratch)
@@ -198,6 +200,25 @@ func (p packedView) unpack(lines int, scratch *listing) (*view, error) {
 	v.contested = changed(v.undecided, v.contested)
 	v.barely = changed(v.contested, v.barely)
 	return v, nil
+}
+
+const packedPlaceSize = 10
+
+func packPlaces(places []fdr.PlaceCandidate) []byte {
+	packed := slices.Grow([]byte(nil), packedPlaceSize*len(places))
+	for _, place := range places {
+		packed = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(packed, uint64(place.Key)), uint16(place.E.LogE()))
+	}
+	return packed
+}
+
+func unpackPlaces(packed []byte) []fdr.PlaceCandidate {
+	places := make([]fdr.PlaceCandidate, len(packed)/packedPlaceSize)
+	for i := range places {
+		one := packed[i*packedPlaceSize:]
+		places[i] = fdr.PlaceCandidate{Key: fdr.PlaceKey(binary.LittleEndian.Uint64(one)), E: fdr.LogE(binary.LittleEndian.Uint16(one[8:])).E()}
+	}
+	return places
 }
 
 // changed returns a list with some lines added or taken out. It may be the same memory.

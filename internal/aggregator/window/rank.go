@@ -51,7 +51,7 @@ func (t *tally) rank() *rankedSet {
 	}
 	t.nameTheRest(set, alerting{alerted, least})
 	set.Annex.Off = t.offLines()
-	set.Annex.Places = pooled.Rank(t.activeEpoch.Epoch, t.activeEpoch.Merger, t.placesOf)
+	set.Annex.Places = pooled.Rank(t.activeEpoch.Inventory, t.activeEpoch.Merger, t.board.places)
 	return set
 }
 
@@ -76,14 +76,6 @@ func (t *tally) exactSet(least fdr.LogE, count int) (packed []byte, alerted line
 		values[places.Of(alert.Line)] = byte(alert.E)
 	}
 	return append(alerted.AppendPacked(nil), values...), alerted // This is what wire.AppendAlerts would write.
-}
-
-// placesOf returns the places that a committee's best view backs.
-func (t *tally) placesOf(committee int) []fdr.PlaceCandidate {
-	if v := t.committees[committee].view; v != nil {
-		return v.places
-	}
-	return nil
 }
 
 // offLines returns the lines that the best views call off, ascending.

@@ -1,9 +1,6 @@
 package fdr
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // PlaceKey stands for a port or a node, in every committee and epoch.
 type PlaceKey uint64
@@ -37,25 +34,39 @@ func (r *Rule) mergePlaces(reports []*Report) (merged []PlaceCandidate) {
 			lists = append(lists, report.Places)
 		}
 	}
-	if len(lists) < r.need { // So the long lists of liars alone cost no sort.
-		return nil
-	}
-	said := slices.Concat(lists...)
-	said = slices.DeleteFunc(said, func(s PlaceP) bool { return s.P < r.cut })
-	slices.SortFunc(said, func(a, b PlaceP) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.P, b.P)) })
-	for len(said) > 0 {
-		votes := 1
-		for votes < len(said) && said[votes].Key == said[0].Key {
-			votes++
+	var votes []P
+	for len(lists) >= r.need { // Each list ascends, so the least of their first keys is the next place.
+		key := lists[0][0].Key
+		for _, list := range lists {
+			key = min(key, list[0].Key)
 		}
-		var sum E
-		for _, s := range said[:max(0, r.need-(r.params.PerLine-votes))] {
-			sum += r.Calibrate(s.P)
+		votes = votes[:0]
+		for i, list := range lists {
+			if list[0].Key != key {
+				continue
+			}
+			lists[i] = list[1:]
+			if list[0].P >= r.cut {
+				votes = append(votes, list[0].P)
+			}
 		}
-		if e := (sum / E(r.need)).rounded(); votes >= r.need && e >= r.least {
-			merged = append(merged, PlaceCandidate{said[0].Key, e})
+		lists = slices.DeleteFunc(lists, func(list []PlaceP) bool { return len(list) == 0 })
+		if e := r.mergeVotes(votes); e >= r.least {
+			merged = append(merged, PlaceCandidate{key, e})
 		}
-		said = said[votes:]
 	}
 	return merged
+}
+
+// mergeVotes returns the e-value of a place that some seats back. It sorts their p-values.
+func (r *Rule) mergeVotes(votes []P) E {
+	if len(votes) < r.need {
+		return 0
+	}
+	slices.Sort(votes)
+	var sum E
+	for _, p := range votes[:max(0, r.need-(r.params.PerLine-len(votes)))] {
+		sum += r.Calibrate(p)
+	}
+	return (sum / E(r.need)).rounded()
 }

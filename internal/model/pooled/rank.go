@@ -21,6 +21,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -32,35 +33,69 @@ type evidence struct {
 	lines int
 }
 
-// Rank returns a window's alerts on places, ascending by claim. backed gives each committee's merged places, ascending by key.
-// It reads the lines of only those committees that back any.
-func Rank(epoch *placement.Epoch, rule *fdr.Rule, backed func(committee int) []fdr.PlaceCandidate) []wire.PlaceAlert {
-	inventory, claims := epoch.Inventory, map[wire.PlaceClaim]evidence{}
-	for i := range epoch.Committees {
-		said := backed(i)
-		if len(said) == 0 {
-			continue
+// Part is what one committee's view says for a claim, on its own lines of that place.
+type Part struct {
+	claim wire.PlaceClaim
+	lines int32
+	e     fdr.E
+}
+
+// Parts finds the places that a committee has merged among its lines. They ascend by key. With none, it reads no line.
+func Parts(epoch *placement.Epoch, committee int, said []fdr.PlaceCandidate) []Part {
+	if len(said) == 0 {
+		return nil
+	}
+	parts := make([]Part, 0, len(said))
+	for claim, lines := range countLines(epoch.Inventory, epoch.Committees[committee].Lines) {
+		key := Key(epoch.Inventory, claim)
+		if e, ok := find(said, key); ok {
+			parts = append(parts, Part{claim, int32(lines), e})
 		}
-		for claim, lines := range parts(inventory, epoch.Committees[i].Lines) {
-			key := Key(inventory, claim)
-			if e, ok := find(said, key); ok {
-				claims[claim] = claims[claim].withShare(e, lines, Size(inventory, claim))
-			}
-			if e, ok := find(said, key.Dead()); ok {
-				claims[claim.Dead()] = claims[claim.Dead()].withLeast(e, lines)
+		if e, ok := find(said, key.Dead()); ok {
+			parts = append(parts, Part{claim.Dead(), int32(lines), e})
+		}
+	}
+	return parts
+}
+
+// Rank returns a window's alerts on places, ascending by claim. It takes each committee's Parts.
+func Rank(inventory *topology.Inventory, rule *fdr.Rule, committees [][]Part) []wire.PlaceAlert {
+	var last wire.PlaceClaim
+	for _, parts := range committees {
+		for _, part := range parts {
+			last = max(last, part.claim)
+		}
+	}
+	claims := lineset.NewBitmap(int(last) + 1) // An outage has hundreds of thousands, for which a map takes ten times as long.
+	for _, parts := range committees {
+		for _, part := range parts {
+			claims.Add(uint32(part.claim))
+		}
+	}
+	index := claims.Positions()
+	sums := make([]evidence, index.Len())
+	for _, parts := range committees {
+		for _, part := range parts {
+			sum := &sums[index.Of(uint32(part.claim))]
+			if part.claim.IsDead() {
+				*sum = sum.withLeast(part.e, int(part.lines))
+			} else {
+				*sum = sum.withShare(part.e, int(part.lines), Size(inventory, part.claim))
 			}
 		}
 	}
-	var candidates []fdr.Candidate
-	for claim, sum := range claims {
+	candidates := make([]fdr.Candidate, 0, len(sums))
+	for i, id := range claims.IDs() {
+		claim := wire.PlaceClaim(id)
 		size := Size(inventory, claim)
-		partlyAlive := claim.IsDead() && sum.lines < size
+		partlyAlive := claim.IsDead() && sums[i].lines < size
 		if size >= fdr.FewestInPlace && !partlyAlive {
-			candidates = append(candidates, fdr.Candidate{Line: uint32(claim), E: sum.e.LogE().E()})
+			candidates = append(candidates, fdr.Candidate{Line: id, E: sums[i].e.LogE().E()})
 		}
 	}
-	var alerts []wire.PlaceAlert
-	for _, c := range rule.Rank(candidates) {
+	ranked := rule.Rank(candidates)
+	alerts := slices.Grow([]wire.PlaceAlert(nil), len(ranked))
+	for _, c := range ranked {
 		alerts = append(alerts, wire.PlaceAlert{Place: wire.PlaceClaim(c.Line), E: wire.StrengthOf(c.E.Float())})
 	}
 	return alerts
@@ -88,9 +123,9 @@ func find(said []fdr.PlaceCandidate, key fdr.PlaceKey) (fdr.E, bool) {
 	return said[at].E, true
 }
 
-// parts counts some lines by port and by node.
-func parts(inventory *topology.Inventory, lines []uint32) map[wire.PlaceClaim]int {
-	counts := map[wire.PlaceClaim]int{}
+// countLines counts some lines by port and by node.
+func countLines(inventory *topology.Inventory, lines []uint32) map[wire.PlaceClaim]int {
+	counts := make(map[wire.PlaceClaim]int, len(lines)/32)
 	for len(lines) > 0 {
 		place, run := inventory.PlaceIndex(lines[0]), 1
 		for run < len(lines) && inventory.PlaceIndex(lines[run]) == place {

@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/pooled"
 	"github.com/quorvet/quorvet/internal/model/topology"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -22,6 +23,14 @@ func fleet(lines, each int) (*placement.Epoch, *fdr.Rule) {
 		epoch.Committees = append(epoch.Committees, placement.Committee{Lines: own})
 	}
 	return epoch, must.Get(fdr.NewRule(must.Get(fdr.DefaultParams(lines, 21, placement.DefaultAlpha))))
+}
+
+func rank(epoch *placement.Epoch, rule *fdr.Rule, backed func(committee int) []fdr.PlaceCandidate) []wire.PlaceAlert {
+	parts := make([][]pooled.Part, len(epoch.Committees))
+	for i := range parts {
+		parts[i] = pooled.Parts(epoch, i, backed(i))
+	}
+	return pooled.Rank(epoch.Inventory, rule, parts)
 }
 
 func port(n int) fdr.PlaceKey {
@@ -50,7 +59,7 @@ func TestEachCommitteeSpeaksOnlyForItsOwnPartOfAPlace(t *testing.T) {
 		"a port of three lines": {said{26: at(port(40), 30)}, ""},
 	} {
 		var got []string
-		for _, a := range pooled.Rank(epoch, rule, func(i int) []fdr.PlaceCandidate { return c.said[i] }) {
+		for _, a := range rank(epoch, rule, func(i int) []fdr.PlaceCandidate { return c.said[i] }) {
 			got = append(got, fmt.Sprint(a.Place.Trouble(), " ", strings.TrimPrefix(pooled.Namer(epoch.Inventory)(a.Place), "region-0/"), " ", a.E.Value()))
 		}
 		if strings.Join(got, ", ") != c.want {
@@ -69,7 +78,7 @@ func TestAMinorityNeitherFramesNorHidesAPlace(t *testing.T) {
 				reports[seat].Places = []fdr.PlaceP{{Key: port(7), P: fdr.Strong}}
 			}
 		}
-		alerts := pooled.Rank(epoch, rule, func(int) []fdr.PlaceCandidate { return rule.Merge(4800, reports).Places })
+		alerts := rank(epoch, rule, func(int) []fdr.PlaceCandidate { return rule.Merge(4800, reports).Places })
 		if (len(alerts) == 1) != (backers > 10) {
 			t.Errorf("%d of 21 back it, and the alerts are %v", backers, alerts)
 		}
@@ -84,7 +93,7 @@ func TestKnownIssueOneLateReportBesideTheLargestMinorityHidesAPlace(t *testing.T
 		reports[seat], reports[10+seat] = new(fdr.Report), &fdr.Report{Places: []fdr.PlaceP{{Key: port(7), P: fdr.Strong}}}
 	}
 	view := rule.MergeAwaiting(4800, reports, 1)
-	alerts := pooled.Rank(epoch, rule, func(int) []fdr.PlaceCandidate { return view.Places })
+	alerts := rank(epoch, rule, func(int) []fdr.PlaceCandidate { return view.Places })
 	knownbug.Shows(t, len(alerts)+len(view.Undecided) == 0, "the port does not alert, and nothing waits for the last report")
 }
 
@@ -102,7 +111,7 @@ func BenchmarkRank(b *testing.B) {
 		}
 		b.Run(fmt.Sprint(oneIn), func(b *testing.B) {
 			for b.Loop() {
-				pooled.Rank(epoch, rule, func(i int) []fdr.PlaceCandidate { return said[i] })
+				rank(epoch, rule, func(i int) []fdr.PlaceCandidate { return said[i] })
 			}
 		})
 	}

@@ -211,7 +211,7 @@ func (c *cluster) decide(window replay.Window) (*wire.Record, error) {
 		return record, nil
 	}
 	view := c.rule.Merge(len(c.ids), slices.Repeat([]*fdr.Report{&report}, c.epoch.Rule.PerLine))
-	record.Places = pooled.Rank(c.epoch, c.rule, func(int) []fdr.PlaceCandidate { return view.Places })
+	record.Places = pooled.Rank(c.epoch.Inventory, c.rule, [][]pooled.Part{pooled.Parts(c.epoch, 0, view.Places)})
 	for _, alert := range c.rule.Rank(view.Candidates) {
 		record.Alerts = append(record.Alerts, wire.Alert{Line: c.ids[alert.Line], E: wire.StrengthOf(alert.E.Float())})
 	}
