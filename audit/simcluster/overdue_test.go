@@ -116,7 +116,7 @@ func TestTheLeadDoesNotGoBackToAVoterThatStoodAside(t *testing.T) {
 func TestAStormThatIsSlowForEveryLeaderCostsOneElection(t *testing.T) {
 	withUnevenStorm(t, func(t *testing.T, c *simcluster.Cluster, first int64) {
 		before := must.Get(c.Operator().Status(t.Context())).Term
-		c.Network.Throttle(simnet.Between(simcluster.Hosts(c.Indexes()...), simcluster.Hosts(c.Indexes()...)), 40*time.Microsecond, burst)
+		c.Network.Throttle(simnet.Between(simcluster.Hosts(c.Indexes()...), simcluster.Hosts(c.Indexes()...)), 70*time.Microsecond, burst)
 		time.Sleep(90 * time.Second)
 		if elections := must.Get(c.Operator().Status(t.Context())).Term - before; elections != 1 {
 			t.Errorf("there were %d elections", elections)
