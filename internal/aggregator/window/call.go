@@ -125,7 +125,7 @@ func (t *tally) lastCall(m moment) time.Time {
 	}
 	t.notePace(m)
 	// A storm's reports take turns, so its last views come that much later. Asking for them would only add to the rush.
-	turns := time.Duration(wire.Copies*t.viewBytes*t.activeEpoch.Rule.PerLine/t.head.OwnerCount()) * wire.ByteTime
+	turns := time.Duration(t.viewBytes*t.activeEpoch.Rule.PerLine/t.head.OwnerCount()) * wire.ByteTime
 	call := m.beyond(t.mostAt.Add(turns))
 	if !t.viewedAt.Before(m.start) { // The rush is over, so nothing more will come unasked.
 		call = earlier(call, later(t.viewedAt, m.start.Add(soonestCall)))

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
+	"fmt"
 	"math/big"
 	"net"
 	"slices"
@@ -44,6 +45,7 @@ type cluster struct {
 	resumed    []byte // the frame that comes before each Status
 	slowFetch  time.Duration
 	senders    int
+	lines      int
 	fetches    int
 	difference []byte   // if set, it answers a fetch that has a body
 	seen       []uint64 // the revisions passed to OnAssignment
@@ -238,7 +240,7 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 		if c.difference != nil && len(body) > 0 {
 			return wire.Frame(wire.KindDifference, c.difference)
 		}
-		body, _ := wire.EncodeAssignment(&wire.Assignment{Senders: c.senders, Duty: wire.Duty{Epoch: 1, Aggregators: c.order}, WindowMS: 10_000, Revision: c.revision, Next: c.next})
+		body, _ := wire.EncodeAssignment(&wire.Assignment{Senders: c.senders, Duty: wire.Duty{Epoch: 1, Aggregators: c.order, Lines: c.lineNames()}, WindowMS: 10_000, Revision: c.revision, Next: c.next})
 		return wire.Frame(wire.KindAssignment, body)
 	case wire.KindTip:
 		tips, _ := wire.DecodeTips(body, wire.MaxTips)
@@ -259,6 +261,13 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 		n.windows = append(n.windows, window)
 	}
 	return nil
+}
+
+func (c *cluster) lineNames() (names []string) {
+	for i := range c.lines {
+		names = append(names, fmt.Sprint("line-", i))
+	}
+	return names
 }
 
 // tell has an aggregator send a frame.

@@ -14,15 +14,16 @@ import (
 // overdue is how long after a report its acknowledgement is missed.
 const overdue = wire.StatusDelay + time.Second/2
 
-// slack puts off that moment where owners have so many senders that they take long to read their
-// reports. It comes out of the time that the other links then have to answer.
-func (u *Uplink) slack() time.Duration {
-	const promptSenders = 3000
+// slack puts off that moment where owners have so many senders, or such large reports, that they take long to read them.
+// To send those again would only make the slowest slower. It comes out of the time that the other links then have to answer.
+func (u *Uplink) slack(p *pending) time.Duration {
+	// An owner whose neighbours have failed takes half as much again, and a slow machine needs several times as long as its link.
+	const promptSenders, slowestWaves = 3000, 8
 	a := u.Assignment()
 	if a == nil {
 		return 0
 	}
-	return min(time.Duration(max(0, a.Senders-promptSenders))*time.Second/promptSenders, time.Second)
+	return min(time.Duration(max(0, a.Senders-promptSenders))*time.Second/promptSenders+slowestWaves*p.wave, time.Second)
 }
 
 // holder returns the open link of some rank, or nil. Those that seem to work come first.
@@ -55,9 +56,9 @@ func (u *Uplink) deliver(p *pending) {
 			u.sendOn(l, p)
 		}
 	}
-	u.copyOn(u.second(), p)
-	answers, received := first.answers, u.received.Load()
-	time.AfterFunc(overdue+u.slack(), func() {
+	u.copyInTurn(p)
+	answers, received, slack := first.answers, u.received.Load(), u.slack(p)
+	time.AfterFunc(overdue+slack, func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		if first.answers != answers {
@@ -66,9 +67,22 @@ func (u *Uplink) deliver(p *pending) {
 		u.lookFurther(received)
 		for l := range u.links {
 			if awaiting := l.awaiting; u.sendOn(l, p) && !awaiting {
-				_ = l.conn.SetReadDeadline(time.Now().Add(l.patience - u.slack())) // It fails only if the next read will.
+				_ = l.conn.SetReadDeadline(time.Now().Add(l.patience - slack)) // It fails only if the next read will.
 			}
 		}
+	})
+}
+
+// copyInTurn sends a report's copy, behind the fleet's wave of reports.
+func (u *Uplink) copyInTurn(p *pending) {
+	if p.wave == 0 {
+		u.copyOn(u.second(), p)
+		return
+	}
+	time.AfterFunc(p.wave, func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.copyOn(u.second(), p)
 	})
 }
 

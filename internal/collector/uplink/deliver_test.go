@@ -1,11 +1,14 @@
 package uplink
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -280,5 +283,34 @@ func TestOwnersThatWereOnlySlowAreKept(t *testing.T) {
 		freeze(false)
 		time.Sleep(2 * time.Second)
 		c.wantLinks("abc")
+	})
+}
+
+func TestAStormsCopyFollowsItsReportWithinTheSpread(t *testing.T) {
+	scenario(t, func(c *cluster) { c.senders, c.lines = 3600, 4000 }, func(t *testing.T, c *cluster) {
+		time.Sleep(time.Minute)
+		a := c.uplink.Assignment()
+		report := wire.Report{Epoch: 1, Window: a.Schedule().LastClosed(time.Now())}
+		for position := range uint32(c.lines) {
+			report.Lines, report.P = append(report.Lines, position), append(report.P, fdr.Strong+fdr.P(position%200))
+		}
+		spread := a.Spread(report.Window, wire.Copies*(wire.HeaderSize+len(report.Encode())))
+		var reported, copied time.Duration
+		c.uplink.Send(report)
+		for waited := time.Millisecond; waited < time.Second; waited += time.Millisecond {
+			time.Sleep(time.Millisecond)
+			synctest.Wait()
+			c.locked(func() {
+				if len(c.nodes["a"].windows) > 0 {
+					reported = cmp.Or(reported, waited)
+				}
+				if len(c.nodes["b"].copies) > 0 {
+					copied = cmp.Or(copied, waited)
+				}
+			})
+		}
+		if spread < 100*time.Millisecond || reported == 0 || reported > spread/2 || copied < spread/2 || copied > spread {
+			t.Errorf("in a spread of %v, the report came after %v and its copy after %v", spread, reported, copied)
+		}
 	})
 }

@@ -140,6 +140,8 @@ type pending struct {
 	// sent are the links that have carried it as a report, and copied the last to have carried a copy.
 	sent   []*link
 	copied *link
+	// wave is how long a storm's reports take. Their copies follow in a second wave, since a set needs only the first.
+	wave time.Duration
 	// silenced is when the newest silence or answers that it rests on began, and held says that no link may carry it yet: see outage.go.
 	silenced time.Time
 	held     bool
@@ -320,7 +322,8 @@ func (u *Uplink) prepare(report wire.Report, silences Silences) (send func(), wa
 		p.spoolAt = time.Now().Add(spoolDelay)
 	}
 	if a := u.Assignment(); a != nil {
-		wait = a.Turn(report.Window, wire.Copies*len(p.frame))
+		size := wire.Copies * len(p.frame)
+		wait, p.wave = a.Turn(report.Window, size)/wire.Copies, a.Spread(report.Window, size)/wire.Copies
 		if duty := a.For(report.Window); duty.Epoch == report.Epoch {
 			p.lines = duty.Lines
 		}

@@ -83,23 +83,28 @@ func (a *Assignment) Schedule() Schedule {
 // ByteTime is how long a byte is taken to need on an aggregator's link: 1 Gbit/s.
 const ByteTime = 8 * time.Nanosecond
 
-// Turn returns how long after the close to send a report of some size. In a storm all are large, and
-// a burst that overflows the aggregator's link loses packets, which TCP takes 200 ms or more to send
-// again. So they are spread over the time that 1 Gbit/s needs, less a queue of 4 MiB. A committee's
-// members have the same turn, which lets the first committees be merged while the last report.
-func (a *Assignment) Turn(window int64, size int) time.Duration {
-	lines := a.For(window).Lines
-	if len(lines) == 0 {
+// Spread returns over how long a fleet sends its reports and their copies, if each collector has so many bytes of them. In a storm
+// all are large, and a burst that overflows the aggregator's link loses packets, which TCP takes 200 ms or more to send
+// again. So they are spread over the time that 1 Gbit/s needs, less a queue of 4 MiB.
+func (a *Assignment) Spread(window int64, size int) time.Duration {
+	lines := len(a.For(window).Lines)
+	if lines == 0 {
 		return 0
 	}
 	if a.UsualLines > 0 { // A large committee's size overstates the load, and it would go on long after the rest.
-		size = min(size, size*a.UsualLines/len(lines))
+		size = min(size, size*a.UsualLines/lines)
 	}
-	spread := min(time.Duration(size*a.Senders-4<<20)*ByteTime, Cutoff/4)
-	if spread <= 0 {
+	return max(0, min(time.Duration(size*a.Senders-4<<20)*ByteTime, Cutoff/4))
+}
+
+// Turn returns a collector's place within that. A committee's members have the same,
+// which lets the first committees be merged while the last report.
+func (a *Assignment) Turn(window int64, size int) time.Duration {
+	spread := a.Spread(window, size)
+	if spread == 0 {
 		return 0
 	}
-	sum := sha256.Sum256([]byte(lines[0]))
+	sum := sha256.Sum256([]byte(a.For(window).Lines[0]))
 	return spread * time.Duration(sum[0]) / 256
 }
 
