@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
@@ -35,6 +36,32 @@ func TestAnOutageCostsNoLinkAHandshake(t *testing.T) {
 					}
 				}
 			}
+		}
+	})
+}
+
+// The collectors are cut off just before the voters return, so the set can rest only on what they left with the mergers.
+func TestTheFirstSetAfterAnOutageNeedsNoLinkToReopen(t *testing.T) {
+	lengthy.Test(t)
+	config := simcluster.Config{Aggregators: firstMerger, Mergers: 7, Collectors: 3, Lines: mergedLines, Log: io.Discard}
+	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(simcluster.Faulty("line-7"))
+		random := rand.New(rand.NewPCG(11, 3))
+		for range 3 {
+			time.Sleep(time.Minute)
+			for _, voter := range c.Aggregators[:firstMerger] {
+				[]func(){voter.Kill, voter.PowerOff}[random.IntN(2)]()
+			}
+			window := c.Schedule.At(time.Now()) + 2 + random.Int64N(20)
+			time.Sleep(time.Until(c.Schedule.Close(window)) + time.Second/2)
+			heal := c.Network.Cut(simnet.Between(c.CollectorNames(), simcluster.Hosts(c.Indexes()...)))
+			for _, voter := range c.Aggregators[:firstMerger] {
+				voter.Start()
+			}
+			if w := expectAlert(t, c); len(w.Blind) > 0 {
+				t.Fatalf("%d lines are blind", len(w.Blind))
+			}
+			heal()
 		}
 	})
 }

@@ -73,7 +73,7 @@ func (in *Server) callBack() {
 		}
 		in.away.links, waiting = links, len(links) > 0
 		in.away.mu.Unlock()
-		tellAway(due, func(l *link) { l.write(wire.Frame(wire.KindReopen, nil)) })
+		tellAway(due, func(l *link) { l.write(wire.WindowsFrame(wire.KindReopen, in.Reports.HeldLive(l.listedAs))) })
 		if time.Since(reminded) >= wire.LinkTimeout/2 {
 			reminded = time.Now()
 			tellAway(slices.Clone(links), (*link).turnAway)
@@ -120,6 +120,22 @@ func (in *Server) mostPreferring(links []*link) (first, rest []*link) {
 		}
 	}
 	return nil, nil
+}
+
+// takeDeposit holds a report that has come in an outage. The first leader then has its committee's view at once, and not after the
+// whole fleet has linked again. One that is refused is not among those that wire.KindReopen names, so the collector sends it again.
+func (l *link) takeDeposit(body []byte) error {
+	c, refusal := l.lookUp(l.who)
+	if refusal != nil {
+		return refusal
+	}
+	l.doubts, l.leavers = nil, nil // Their report was dropped with the link.
+	taken := l.Reports.Taken(c.id)
+	err := l.take(c, wire.KindReport, body)
+	if err == nil && l.Reports.Taken(c.id) == taken {
+		time.Sleep(c.meter.ReserveN(time.Now(), cost(len(body), l.limit)).Delay())
+	}
+	return err
 }
 
 func (l *link) turnAway() { l.write(wire.Frame(wire.KindRefusal, notServing().Encode())) }

@@ -171,6 +171,11 @@ func (in *Server) recognise(who principal.Identity) (caller, *wire.Refusal) {
 	if !in.Ready() {
 		return caller{}, notServing()
 	}
+	return in.lookUp(who)
+}
+
+// lookUp needs an epoch.
+func (in *Server) lookUp(who principal.Identity) (caller, *wire.Refusal) {
 	head := in.Head()
 	c, enrolled := caller{head: head}, false
 	for active := range head.Epochs {

@@ -150,6 +150,8 @@ func (l *link) serveFrame() error {
 	switch retired := l.retired.Load(); {
 	case retired && kind == wire.KindReopen:
 		return errReopened
+	case retired && kind == wire.KindDeposit:
+		return l.takeDeposit(body)
 	case retired:
 		return nil // The collector sent it before it knew, and keeps its reports.
 	case refusal != nil && refusal.Code == http.StatusServiceUnavailable:

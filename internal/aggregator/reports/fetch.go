@@ -37,6 +37,21 @@ func (s *Store) HeldAndCopies(key Key, active *state.ActiveEpoch) (held, copies 
 	return held, copies
 }
 
+// HeldLive returns the closed windows that can still be published, and on which a collector's report is here as more than a copy.
+func (s *Store) HeldLive(collector uint32) (windows []int64) {
+	head, now := s.head(), s.now()
+	for window := head.Schedule.LastOverdue(now) + 1; window <= head.Schedule.LastClosed(now); window++ {
+		active := head.EpochFor(window)
+		committee, seat, seated := active.Seat(collector)
+		s.mu.Lock()
+		if w := s.held(Key{window, active.Number}, active); seated && w != nil && (w.slots[committee].seats&^w.slots[committee].copies)>>seat&1 == 1 {
+			windows = append(windows, window)
+		}
+		s.mu.Unlock()
+	}
+	return windows
+}
+
 // Posters returns the seats of those members whose last reports came in JSON.
 func (s *Store) Posters(members []uint32) (seats uint64) {
 	s.mu.Lock()

@@ -47,8 +47,12 @@ func (u *Uplink) second() *link    { return u.holder(1) }
 
 // deliver sends a new report.
 func (u *Uplink) deliver(p *pending) {
+	if p.held {
+		return
+	}
 	first := u.preferred()
-	if first == nil || p.held {
+	if first == nil {
+		u.deposit(p)
 		return
 	}
 	for l := range u.links {

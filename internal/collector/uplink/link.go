@@ -45,6 +45,8 @@ type link struct {
 	began      time.Time
 	// reopened says that it follows another link on its connection.
 	reopened bool
+	// deposited are the windows on which its aggregator had the collector's reports then.
+	deposited []int64
 
 	queue    [][]byte
 	writing  bool
@@ -99,12 +101,10 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
-	for reopened := false; ; reopened = true {
-		l := &link{route: r, conn: conn, socket: socket, mu: &u.mu, began: time.Now(), reopened: reopened}
-		if err := u.read(ctx, l); !u.awaitReopening(l, err) {
-			return err
-		}
+	for l := (&link{route: r, conn: conn, socket: socket, mu: &u.mu, began: time.Now()}); l != nil; l = u.awaitReopening(l, err) {
+		err = u.read(ctx, l)
 	}
+	return err
 }
 
 // read takes a link's frames, and returns why it ended.

@@ -68,6 +68,10 @@ func (u *Uplink) BeforeOutage() *wire.Assignment {
 func (u *Uplink) heardOfAddresses() time.Time {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	return u.heardOfAddressesLocked()
+}
+
+func (u *Uplink) heardOfAddressesLocked() time.Time {
 	if u.hold != nil {
 		return u.outage.From
 	}
@@ -140,10 +144,15 @@ func (u *Uplink) beginHold(h *hold, from, now time.Time) {
 	time.AfterFunc(holdStep, func() { u.release(h) })
 }
 
+// restsOnProbesSince reports whether an address that could not be put in an outage, which began at some time, may change the report.
+func (p *pending) restsOnProbesSince(outage time.Time) bool {
+	return p.mayBlameOldAddress() || p.silenced.After(outage.Add(-addressDelay-lingering))
+}
+
 // holds needs u.mu.
 func (u *Uplink) holds(p *pending) bool {
-	h, recent := u.hold, u.outage.From.Add(-addressDelay-lingering)
-	if h == nil || !p.mayBlameOldAddress() && !p.silenced.After(recent) {
+	h := u.hold
+	if h == nil || !p.restsOnProbesSince(u.outage.From) {
 		return false
 	}
 	if u.Assignment() == nil || u.saved != nil && p.inherited {

@@ -111,7 +111,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) (boo
 		if !u.hasLink() {
 			u.endOutage()
 		}
-		l.route.link, l.route.fulls, l.route.parkedAt = l, 0, ""
+		l.route.link, l.route.fulls, l.route.kept = l, 0, nil
 		if l.reopened {
 			u.leaveQueues(l)
 		}

@@ -16,25 +16,25 @@ const (
 )
 
 // awaitReopening takes a link that has ended. If its aggregator only cannot take reports for now, the connection is kept until it can.
-// Meanwhile the route counts as one that has failed and is dialled again, so others take its place. It reports whether a new link follows.
-func (u *Uplink) awaitReopening(l *link, why error) bool {
+// Meanwhile the route counts as one that has failed and is dialled again, so others take its place. It returns the link that follows, or nil.
+func (u *Uplink) awaitReopening(l *link, why error) *link {
 	if refusal, ok := errors.AsType[*wire.Refusal](why); !ok || refusal.Code != http.StatusServiceUnavailable {
-		return false
+		return nil
 	}
 	u.mu.Lock()
 	r := l.route
 	u.unlink(r)
 	first := r.failures == 0
 	r.failures, r.refused, r.queued, r.rebuffed = max(r.failures, 1), true, false, false
-	r.parkedAt = l.aggregator
+	r.kept = l
 	u.mu.Unlock()
 	if u.nudge(); first {
 		u.warnUnlinked(r, why)
 	}
 	for {
-		kind, err := u.readParked(l)
+		kind, body, err := u.readParked(l)
 		if err != nil || kind != wire.KindRefusal && kind != wire.KindReopen {
-			return false
+			return nil
 		}
 		if kind == wire.KindReopen {
 			u.mu.Lock()
@@ -42,34 +42,43 @@ func (u *Uplink) awaitReopening(l *link, why error) bool {
 			l.patience, l.awaiting = handshakeTimeout, false
 			l.send(wire.Frame(wire.KindReopen, nil))
 			l.replaced = true
-			return true
+			return &link{route: r, conn: l.conn, socket: l.socket, mu: l.mu, began: time.Now(), reopened: true, deposited: wire.DecodeWindows(body)}
 		}
 	}
 }
 
-// readParked returns the kind of the next frame. In an outage a fleet's dials can keep an aggregator too busy to remind its
+// readParked returns the next frame. In an outage a fleet's dials can keep an aggregator too busy to remind its
 // collectors in time. If they hung up then, they would all need handshakes when it matters most. So they stay while its machine answers.
-func (u *Uplink) readParked(l *link) (wire.Kind, error) {
-	read := func(patience time.Duration) (wire.Kind, error) {
+func (u *Uplink) readParked(l *link) (wire.Kind, []byte, error) {
+	read := func(patience time.Duration) (wire.Kind, []byte, error) {
 		_ = l.conn.SetReadDeadline(time.Now().Add(patience)) // It fails only if the read will.
-		kind, _, err := wire.ReadFrame(l.conn, maxFrame)
-		return kind, err
+		return wire.ReadFrame(l.conn, maxFrame)
 	}
 	for began := time.Now(); ; {
-		if kind, err := read(probeAfter); !errors.Is(err, os.ErrDeadlineExceeded) {
-			return kind, err
+		if kind, body, err := read(probeAfter); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return kind, body, err
 		}
 		u.mu.Lock()
 		l.enqueue(sparePingFrame)
 		u.mu.Unlock()
-		kind, err := read(wire.LinkTimeout - probeAfter)
+		kind, body, err := read(wire.LinkTimeout - probeAfter)
 		if !errors.Is(err, os.ErrDeadlineExceeded) || !u.acknowledged(l.socket.Conn) || time.Since(began) >= longestSilence {
-			return kind, err
+			return kind, body, err
 		}
 	}
 }
 
-func (r *route) parked() bool { return r.parkedAt != "" }
+func (r *route) parked() bool { return r.kept != nil }
+
+// deposit leaves a report with the most preferred aggregator that keeps a connection, unless the outage's end could change what it says.
+// A large fleet takes seconds to link again, and the first set need not wait for that. It needs u.mu.
+func (u *Uplink) deposit(p *pending) {
+	at := slices.IndexFunc(u.routes, (*route).parked)
+	if at < 0 || p.relistOn != nil || p.restsOnProbesSince(u.heardOfAddressesLocked()) || !u.doubtsLocked(p).None() {
+		return
+	}
+	u.routes[at].kept.enqueue(wire.Frame(wire.KindDeposit, p.frame[wire.HeaderSize:]))
+}
 
 // leaveQueues hangs up on the aggregators beyond the owners once one of those has called back. Each has thousands of
 // such dials waiting, and would spend on their handshakes the time that the first set needs. It needs u.mu.
@@ -90,6 +99,11 @@ func (u *Uplink) leaveQueues(reopened *link) {
 // When all links reopen together, each gets only what it would of a new report, so the preferred ones have a head start.
 // All three owners would otherwise merge every report on two windows, and the leader would get three times their views.
 func (u *Uplink) catchUp(l *link) {
+	for _, window := range l.deposited {
+		if p := u.find(window); p != nil {
+			p.sent = append(p.sent, l)
+		}
+	}
 	earlier := u.routes[:max(0, slices.Index(u.routes, l.route))]
 	if !l.reopened || !slices.ContainsFunc(earlier, (*route).parked) {
 		u.sendLive(l)

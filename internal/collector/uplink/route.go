@@ -40,9 +40,9 @@ type route struct {
 	retry time.Time
 	// refused says that the aggregator itself ended the last link.
 	refused bool
-	// parkedAt names the aggregator while it keeps that link's connection, and will say when it takes reports again.
+	// kept is that link, while the aggregator keeps its connection and will say when it takes reports again.
 	// That lasts until the next link is open, or a fleet that is being called back would dial far and wide meanwhile.
-	parkedAt string
+	kept *link
 	// retrySpare is retry for a spare link, after a handshake has failed.
 	retrySpare time.Time
 }
@@ -196,7 +196,7 @@ func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 	defer u.nudge()
 	_, refused := errors.AsType[*wire.Refusal](why)
 	cut := r.link != nil && !refused && !errors.Is(why, os.ErrDeadlineExceeded)
-	r.hangUp, r.parkedAt = nil, ""
+	r.hangUp, r.kept = nil, nil
 	u.unlink(r)
 	// A sound link that was cut is dialled again, rather than replaced and then moved back.
 	if ctx.Err() != nil || cut && r.failures == 0 && time.Since(r.dialled) > wire.LinkTimeout {

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -113,13 +114,11 @@ func (u *Uplink) endTurn() {
 func (u *Uplink) linksTwoBesides(except *route) bool {
 	one := ""
 	for _, r := range u.routes {
-		aggregator := r.parkedAt
-		if r.link != nil {
-			aggregator = r.link.aggregator
-		}
-		if r == except || aggregator == "" {
+		l := cmp.Or(r.link, r.kept)
+		if r == except || l == nil {
 			continue
 		}
+		aggregator := l.aggregator
 		if one != "" && one != aggregator {
 			return true
 		}

@@ -89,6 +89,8 @@ const (
 	// KindSparePing is a ping on a link that is not the first. Its Status has no ActiveFaults.
 	KindSparePing Kind = 6
 	KindPulled    Kind = 7
+	// KindDeposit is a Report on a connection whose link has ended, from a collector that has no link: see KindReopen. It gets no answer.
+	KindDeposit Kind = 8
 
 	KindStatus     Kind = 16
 	KindAssignment Kind = 17
@@ -103,6 +105,7 @@ const (
 	// KindReopen spares a fleet its handshakes after an outage. A Refusal of the whole connection with 503 ends the link, but
 	// the aggregator may keep the connection, and repeat that within LinkTimeout. It sends KindReopen once it takes reports again.
 	// If the collector answers with the same, a new link opens, as on a new connection. One that hangs up instead loses nothing.
+	// The aggregator's has varints: the live windows on which it holds the collector's report. The new link need not carry those.
 	KindReopen Kind = 31
 	// KindLead comes before a Status while most voters' clocks are too far behind the cluster's time to be followed. It has by how many milliseconds, as a varint.
 	KindLead Kind = 32
@@ -129,6 +132,23 @@ func AppendFrame(dst []byte, kind Kind, body []byte) []byte {
 // WindowFrame returns a whole frame whose body is a window.
 func WindowFrame(kind Kind, window int64) []byte {
 	return Frame(kind, binary.AppendVarint(nil, window))
+}
+
+// WindowsFrame returns a whole frame whose body is some windows.
+func WindowsFrame(kind Kind, windows []int64) []byte {
+	var body []byte
+	for _, window := range windows {
+		body = binary.AppendVarint(body, window)
+	}
+	return Frame(kind, body)
+}
+
+// DecodeWindows reads such a body, up to anything that is malformed.
+func DecodeWindows(body []byte) (windows []int64) {
+	for window, n := binary.Varint(body); n > 0; window, n = binary.Varint(body) {
+		windows, body = append(windows, window), body[n:]
+	}
+	return windows
 }
 
 // ReadFrame reads one frame with a body of at most limit bytes. A TLS
