@@ -3,6 +3,8 @@ package simcluster_test
 import (
 	"io"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,10 +60,56 @@ func TestTheFirstSetAfterAnOutageNeedsNoLinkToReopen(t *testing.T) {
 			for _, voter := range c.Aggregators[:firstMerger] {
 				voter.Start()
 			}
-			if w := expectAlert(t, c); len(w.Blind) > 0 {
-				t.Fatalf("%d lines are blind", len(w.Blind))
+			c.Await("the voters", c.Whole)
+			if w := expectAlert(t, c); w.BlindLines > 0 {
+				t.Fatalf("%d lines are blind", w.BlindLines)
 			}
 			heal()
 		}
 	})
+}
+
+func TestCollectorsDialNoMergerInAnOutageUntilOneCouldHaveReturned(t *testing.T) {
+	lengthy.Test(t)
+	for name, cutOff := range map[string]func(c *simcluster.Cluster, owners []int) (heal func()){
+		"from all": func(c *simcluster.Cluster, owners []int) func() { return c.Isolate(owners...) },
+		"from the voters": func(c *simcluster.Cluster, owners []int) func() {
+			return c.Network.Cut(simnet.Between(simcluster.Hosts(owners...), simcluster.Hosts(c.Indexes()[:firstMerger]...)))
+		},
+	} {
+		t.Run("its owners are cut off "+name, func(t *testing.T) {
+			config := simcluster.Config{Aggregators: firstMerger, Mergers: 7, Collectors: 3, Lines: mergedLines, Log: io.Discard}
+			simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+				collector := c.StartCollectors(simcluster.Faulty("line-7"))[c.CollectorNames()[0]]
+				time.Sleep(30 * time.Second)
+				for _, voter := range c.Aggregators[:firstMerger] {
+					voter.Kill()
+				}
+				time.Sleep(8 * time.Second)
+				told := time.Now()
+				time.Sleep(40 * time.Second)
+				var owners []int
+				for rank, address := range collector.Assignment().Aggregators[:config.Mergers] {
+					if at, dialled := collector.Dialled.Load(address); dialled && at.(time.Time).After(told) {
+						t.Errorf("%s was dialled %v into the outage", address, at.(time.Time).Sub(told)+8*time.Second)
+					}
+					if rank < wire.Owners {
+						owners = append(owners, slices.IndexFunc(c.Indexes(), func(i int) bool { return strings.HasPrefix(address, simcluster.Hosts(i)[0]+":") }))
+					}
+				}
+				defer cutOff(c, owners)()
+				for _, voter := range c.Aggregators[:firstMerger] {
+					voter.Start()
+				}
+				c.Leader()
+				led := time.Now()
+				c.Await("a link", func() bool { return collector.Linked() > 0 })
+				if took := time.Since(led); took > 3*time.Second {
+					t.Errorf("the collector found the cluster after %v", took)
+				}
+				time.Sleep(20 * time.Second)
+				expectAlert(t, c)
+			})
+		})
+	}
 }

@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"bytes"
+	"context"
 	"maps"
 	"net/http"
 	"slices"
@@ -13,6 +15,9 @@ import (
 
 // readyCheck is how soon collectors that were sent away hear that they can return.
 const readyCheck = 50 * time.Millisecond
+
+// newsGap is the least time between two words to them on the other aggregators.
+const newsGap = time.Second
 
 // reopenTime is about what it costs a machine to open a link again, and to take its reports.
 const reopenTime = 300 * time.Microsecond
@@ -45,7 +50,7 @@ func (l *link) sendAway() {
 		return
 	}
 	go func() {
-		l.turnAway()
+		l.turnAway(nil)
 		l.away.mu.Lock()
 		defer l.away.mu.Unlock()
 		if l.away.links = append(l.away.links, l); len(l.away.links) == 1 {
@@ -61,7 +66,12 @@ func (l *link) sendAway() {
 // at first, and a collector's reports go to the owner that would have had them anyway.
 func (in *Server) callBack() {
 	defer in.away.callers.Add(-1)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	var others othersOut
+	go others.watch(ctx, in.OthersOut)
 	var due []*link
+	var told []byte
 	for waiting, reminded := true, time.Now(); waiting; {
 		time.Sleep(max(readyCheck, time.Duration(len(due))*reopenTime))
 		ready := in.Ready()
@@ -74,9 +84,11 @@ func (in *Server) callBack() {
 		in.away.links, waiting = links, len(links) > 0
 		in.away.mu.Unlock()
 		tellAway(due, func(l *link) { l.write(wire.WindowsFrame(wire.KindReopen, in.Reports.HeldLive(l.listedAs))) })
-		if time.Since(reminded) >= wire.LinkTimeout/2 {
-			reminded = time.Now()
-			tellAway(slices.Clone(links), (*link).turnAway)
+		word := others.latest()
+		news := !ready && !bytes.Equal(word, told) && time.Since(reminded) >= newsGap
+		if news || time.Since(reminded) >= wire.LinkTimeout/2 {
+			reminded, told = time.Now(), word
+			tellAway(slices.Clone(links), func(l *link) { l.turnAway(word) })
 		}
 	}
 }
@@ -138,4 +150,10 @@ func (l *link) takeDeposit(body []byte) error {
 	return err
 }
 
-func (l *link) turnAway() { l.write(wire.Frame(wire.KindRefusal, notServing().Encode())) }
+func (l *link) turnAway(othersOut []byte) {
+	frames := wire.Frame(wire.KindRefusal, notServing().Encode())
+	if l.heedsOthersOut.Load() {
+		frames = append(frames, othersOut...)
+	}
+	l.write(frames)
+}

@@ -65,6 +65,8 @@ type Config struct {
 	Complete func(*state.Head) (time.Time, bool)
 	// AllHeard, if set, reports whether no aggregator is silent.
 	AllHeard func() bool
+	// OthersOut, if set, asks the other aggregators whether they take reports, and returns the addresses of those that say no.
+	OthersOut func(context.Context) []string
 	// Lead, if set, returns what wire.KindLead should say, or 0.
 	Lead func() time.Duration
 	// Strands, if set, reports whether a JSON report could miss its set if its sender stopped here. It may take a round trip to find out.

@@ -47,6 +47,8 @@ type link struct {
 	reopened bool
 	// deposited are the windows on which its aggregator had the collector's reports then.
 	deposited []int64
+	// othersOut is its aggregator's last word on those, once it has ended.
+	othersOut wire.OthersOut
 
 	queue    [][]byte
 	writing  bool

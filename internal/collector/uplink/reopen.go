@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"os"
@@ -33,18 +34,43 @@ func (u *Uplink) awaitReopening(l *link, why error) *link {
 	}
 	for {
 		kind, body, err := u.readParked(l)
-		if err != nil || kind != wire.KindRefusal && kind != wire.KindReopen {
+		switch {
+		case err != nil:
+			return nil
+		case kind == wire.KindOthersOut:
+			u.hearOthersOut(l, body)
+		case kind == wire.KindReopen:
+			return u.reopen(l, wire.DecodeWindows(body))
+		case kind != wire.KindRefusal:
 			return nil
 		}
-		if kind == wire.KindReopen {
-			u.mu.Lock()
-			defer u.mu.Unlock()
-			l.patience, l.awaiting = handshakeTimeout, false
-			l.send(wire.Frame(wire.KindReopen, nil))
-			l.replaced = true
-			return &link{route: r, conn: l.conn, socket: l.socket, mu: l.mu, began: time.Now(), reopened: true, deposited: wire.DecodeWindows(body)}
-		}
 	}
+}
+
+// reopen returns the link that follows one on its connection.
+func (u *Uplink) reopen(l *link, deposited []int64) *link {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	l.patience, l.awaiting = handshakeTimeout, false
+	l.send(wire.Frame(wire.KindReopen, nil))
+	l.replaced = true
+	return &link{route: l.route, conn: l.conn, socket: l.socket, mu: l.mu, began: time.Now(), reopened: true, deposited: deposited}
+}
+
+func (u *Uplink) hearOthersOut(l *link, out wire.OthersOut) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if !bytes.Equal(l.othersOut, out) {
+		l.othersOut = out
+		u.nudge()
+	}
+}
+
+// knownOut reports whether a route is not worth a dial: there is no link, and every aggregator that keeps
+// a connection says that this one takes no reports either. It needs u.mu.
+func (u *Uplink) knownOut(r *route) bool {
+	doubts := func(other *route) bool { return other.parked() && !other.kept.othersOut.Has(r.address) }
+	return !r.parked() && u.linked() == 0 && slices.ContainsFunc(u.routes, (*route).parked) && !slices.ContainsFunc(u.routes, doubts)
 }
 
 // readParked returns the next frame. In an outage a fleet's dials can keep an aggregator too busy to remind its
