@@ -52,32 +52,34 @@ type Collector struct {
 	// unsavedAggregators holds the latest list that keepAggregators has yet to see.
 	unsavedAggregators chan []string
 
-	config    Config
-	logger    *slog.Logger
-	uplink    *uplink.Uplink
-	distrust  *distrustKeeper
-	relays    *relayFeed
-	disk      disk
-	stateLog  *stateLog
-	sampleLog *sampleLog     // or nil
-	assigned  chan struct{}  // signals a new assignment
-	adopted   chan struct{}  // and that it has been taken in
-	minutes   chan wire.Span // those that have ended, for the graphs
-	tally     tally
-	reasons   reasons
-	started   time.Time
-	onDisk    []byte                            // what the memory saved with the baselines; only save uses it
-	savedSize int                               // of the last baselines
-	unsaved   unsaved                           // only saveRegularly uses it
-	faults    func() (wire.ActiveFaults, int64) // the uplink's
-	ask       func(wire.Anchors)                // likewise
-	now       func() time.Time                  // likewise
-	lead      func() time.Duration              // likewise
-	guessing  func() bool                       // likewise
-	kafka     atomic.Pointer[kafka.Consumer]    // nil unless it reads from Kafka
-	stopped   atomic.Bool                       // the last save has begun
-	probing   atomic.Pointer[detect.Probing]
-	pings     atomic.Bool // its own probes are pings
+	config     Config
+	logger     *slog.Logger
+	uplink     *uplink.Uplink
+	distrust   *distrustKeeper
+	relays     *relayFeed
+	disk       disk
+	stateLog   *stateLog
+	sampleLog  *sampleLog     // or nil
+	assigned   chan struct{}  // signals a new assignment
+	adopted    chan struct{}  // and that it has been taken in
+	minutes    chan wire.Span // those that have ended, for the graphs
+	tally      tally
+	writes     writes
+	reasons    reasons
+	started    time.Time
+	onDisk     []byte                            // what the memory saved with the baselines; only save uses it
+	savedSize  int                               // of the last baselines
+	unsaved    unsaved                           // only saveRegularly uses it
+	faults     func() (wire.ActiveFaults, int64) // the uplink's
+	ask        func(wire.Anchors)                // likewise
+	now        func() time.Time                  // likewise
+	lead       func() time.Duration              // likewise
+	guessing   func() bool                       // likewise
+	kafka      atomic.Pointer[kafka.Consumer]    // nil unless it reads from Kafka
+	knowsLines atomic.Bool                       // it has adopted an assignment
+	stopped    atomic.Bool                       // the last save has begun
+	probing    atomic.Pointer[detect.Probing]
+	pings      atomic.Bool // its own probes are pings
 
 	mu         sync.Mutex // guards what follows
 	detector   *detect.Detector

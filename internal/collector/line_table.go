@@ -129,6 +129,7 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	}
 	c.voidOldAddresses(r)
 	c.lineTable = r
+	c.knowsLines.Store(true)
 	c.adoptPlacesLocked()
 	var owed []wire.Report
 	if starting {

@@ -12,7 +12,8 @@ import (
 )
 
 // Ready reports whether the collector knows its lines, and will test or save the samples that it has taken.
-func (c *Collector) Ready() bool { return c.currentLineTable().assignment != nil && !c.stopped.Load() }
+// It takes no lock, so a write has been counted and dated by the time that it waits for a test.
+func (c *Collector) Ready() bool { return c.knowsLines.Load() && !c.stopped.Load() }
 
 // Take passes samples to the test. The collector must know its lines.
 func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receipt) {
@@ -24,9 +25,10 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 	var counts [outcomeCount]int
 	var first [outcomeCount]*feed.Sample
 
+	arrived := c.now()
 	c.mu.Lock()
 	now, uptime := c.now(), c.uptime()
-	dating := dating{now: now, local: local, schedule: wire.Schedule{Window: c.config.Window}, skew: c.skew.follow(measureSkew(now), stepsSince(c.started))}
+	dating := dating{now: now, arrived: arrived, local: local, schedule: wire.Schedule{Window: c.config.Window}, skew: c.skew.follow(measureSkew(now), stepsSince(c.started))}
 	dating.lag, dating.byPollers = c.lagLocked(), log && c.stamps.followed && c.guessing()
 	c.route(samples)
 	var stamp time.Time
@@ -109,9 +111,10 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 
 // dating moves the stamps of one batch of samples to the cluster's time.
 type dating struct {
-	now       time.Time
-	schedule  wire.Schedule
-	skew, lag time.Duration
+	// A test or a save may have held the batch up since it arrived. If that counted, the next poll would seem to come too soon.
+	now, arrived time.Time
+	schedule     wire.Schedule
+	skew, lag    time.Duration
 	// local says that the sender shares this machine's clock, and byPollers that the time is a guess which has followed stamps.
 	local, byPollers bool
 }
@@ -131,7 +134,7 @@ func (d *dating) date(stamp time.Time, receipt *feed.Receipt) sampleTime {
 	case stamp.IsZero() && !receipt.Dated.IsZero():
 		at = receipt.Dated
 	case stamp.IsZero():
-		receipt.Dated = at
+		at, receipt.Dated = d.arrived, d.arrived
 	case d.lag > 0 && !d.local && d.now.Sub(at) > d.lag/2:
 		at = at.Add(d.lag)
 	}

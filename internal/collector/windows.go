@@ -25,13 +25,13 @@ type chore struct {
 
 // chores leave as little as possible to the close, and keep clear of the second
 // after it, in which the cluster decides. Each forecast covers only the lines
-// with samples since the one before, so the later ones have less to do.
+// whose last polls have come since the one before, so a line is seldom tested twice.
 var chores = []chore{
 	{0.9, 0.75, (*Collector).learn, nil},
 	{0.75, 0.25, (*Collector).poll, (*Collector).polls},
-	{0.2, 0.05, (*Collector).forecast, (*Collector).forecastsEarly},
-	{afterEnd, 0.03, (*Collector).forecast, (*Collector).forecastsOnceEnded},
-	{0.04, 0.02, (*Collector).forecast, (*Collector).forecasts},
+	{0.2, 0.1, (*Collector).forecast, (*Collector).forecasts},
+	{0.1, 0.05, (*Collector).forecast, (*Collector).forecasts},
+	{0.05, 0.02, (*Collector).forecast, (*Collector).forecasts},
 	{0.006, 0.003, (*Collector).forecast, (*Collector).forecasts},
 	{0, 0, (*Collector).report, nil},
 }
@@ -167,50 +167,4 @@ func (c *Collector) poll(window int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.config.Poll(window, c.lineTable.lines, c.detector)
-}
-
-// A close takes about 5 ms for quickTests, and a few tens for mostCopied. It takes twice as long if their series are faulty.
-// A forecast is a second copy of the series that it tests, and wakes the collector. So a few tests are left to the close.
-const quickTests, mostCopied = 2000, 25_000
-
-// afterEnd is the share of a window before its close by which the usual lag has let its last samples come.
-const afterEnd = 0.12
-
-// forecastsEarly leaves it to a later forecast if most lines are fed four times a window or more, since they would be tested again.
-func (c *Collector) forecastsEarly() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !c.fedOftenLocked() && c.detector.Workload() > quickTests
-}
-
-func (c *Collector) fedOftenLocked() bool { return c.detector.MostlyWithin(c.config.Window / 4) }
-
-// forecastsOnceEnded is for those lines. Between a window's end and its close, their samples are the next one's, and void nothing.
-// A very large collector saves the copy instead, which would be a quarter of its memory.
-func (c *Collector) forecastsOnceEnded() bool {
-	schedule := c.schedule()
-	if float64(schedule.Lag) <= afterEnd*float64(schedule.Window) {
-		return false
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	tests := c.detector.Workload()
-	return c.fedOftenLocked() && quickTests < tests && tests <= mostCopied
-}
-
-// forecasts says whether to test again just before the close, for the samples that have come since.
-func (c *Collector) forecasts() bool {
-	if c.forecastsEarly() {
-		return true
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	inStorm := 4*c.stats.outliers > c.stats.lines
-	return inStorm
-}
-
-func (c *Collector) forecast(window int64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.detector.Forecast(window)
 }

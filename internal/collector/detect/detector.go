@@ -19,7 +19,7 @@
 //     learn_common.go pools a metric's noise, which only ever loosens the law. learn_recovery.go follows a fault to its end, and has the rules for changing a baseline.
 //   - doze: a calm series skips the last two stages in most windows. doze_band.go draws the band within which it may, and doze.go follows it meanwhile.
 //   - verdict: verdict.go joins a line's series, and verdict_reason.go says why one is blind.
-//     verdict_forecast.go runs a window, ahead of its close if need be, and verdict_rest.go spares the lines that had no sample.
+//     verdict_forecast.go runs a window, ahead of its close for the lines that verdict_complete.go picks, and verdict_rest.go spares the lines that had no sample.
 //   - store: store_table.go keeps the series small, and store_save.go saves them.
 //
 // A line's p-value is the smallest of all its tests', multiplied by the number of tests.

@@ -39,11 +39,8 @@ type downScratch struct {
 }
 
 // followDowntimes takes a batch's samples, by metric, into the proposed downtimes of the stale lines.
-func (d *Detector) followDowntimes(b *batch, tested [][]sample, afresh bool) {
+func (d *Detector) followDowntimes(b *batch, tested [][]sample) {
 	f, p, buffers := &d.forecast, &d.forecast.downtimes, &d.scratch.down
-	if afresh {
-		p.followed = p.followed[:0]
-	}
 	if !d.markFollowed(tested) {
 		return
 	}

@@ -1,6 +1,9 @@
 package detect
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A series takes the test once for each window. That is done on a copy, which gives a verdict and proposes
 // what the series becomes. So it can be done before the close, and again for the lines that get more samples.
@@ -12,7 +15,7 @@ type forecast struct {
 	batch   *batch // nil if there is no forecast
 	metrics []metricForecast
 	stale   []bool // by line
-	// voided lists the lines that have changed since without a sample, as by a standby's.
+	// voided lists the lines that have changed since without a sample, as by a standby's, and those that were put off.
 	voided    []int
 	downtimes proposedDowntimes
 }
@@ -24,17 +27,28 @@ type metricForecast struct {
 	teachings []teaching
 }
 
+// A scope says which lines a forecast covers.
+type scope uint8
+
+const (
+	allLines scope = iota
+	// completeLines are those that await no more of the window's samples: see verdict_complete.go.
+	completeLines
+)
+
 // Forecast does ahead of time what Seal would, so that Seal has only the lines
 // with later samples left to test. It changes no verdict.
-func (d *Detector) Forecast(window int64) {
+func (d *Detector) Forecast(window int64) { d.forecastOf(window, allLines) }
+
+func (d *Detector) forecastOf(window int64, covered scope) {
 	d.Learn()
 	if b := d.buffer.oldest(window); b != nil {
-		d.try(b, true, &d.verdicts)
+		d.try(b, covered, true, &d.verdicts)
 	}
 }
 
 // try brings the forecast up to date with a batch. Told says that its verdicts are a window's. last has those of the window before, or is nil.
-func (d *Detector) try(b *batch, told bool, last *verdicts) {
+func (d *Detector) try(b *batch, covered scope, told bool, last *verdicts) {
 	f, end := &d.forecast, b.start+d.buffer.length
 	afresh := f.batch != b || len(f.stale) != len(d.lines)
 	if afresh {
@@ -54,12 +68,15 @@ func (d *Detector) try(b *batch, told bool, last *verdicts) {
 		}
 		f.basis = d.basisAt(end)
 	}
+	if covered == completeLines && d.putOffIncomplete(b) && !slices.Contains(f.stale, true) {
+		return
+	}
 	for line, stale := range f.stale {
 		if stale {
 			f.reset(line, d.markOf(line, end) != nil)
 		}
 	}
-	d.followDowntimes(b, tested, afresh)
+	d.followDowntimes(b, tested)
 	for id := range d.metrics {
 		d.tryMetric(MetricID(id), b, tested[id], dead, told, afresh)
 	}
@@ -74,6 +91,7 @@ func (d *Detector) try(b *batch, told bool, last *verdicts) {
 func (f *forecast) begin(b *batch, lines int, metrics []*metric) {
 	f.resize(lines)
 	f.batch, f.stale = b, slices.Grow(f.stale[:0], lines)[:lines]
+	f.downtimes.followed = f.downtimes.followed[:0]
 	for id := range f.metrics {
 		f.metrics[id].teachings = f.metrics[id].teachings[:0]
 	}
@@ -179,7 +197,7 @@ func (d *Detector) Seal(window int64) []float64 {
 		earlier := b.window < window
 		d.passGauges(b)
 		d.noteLateRows(b)
-		d.try(b, b.window == d.buffer.closed, last)
+		d.try(b, allLines, b.window == d.buffer.closed, last)
 		last = nil
 		if d.finishBatch(b); earlier {
 			d.commit()
@@ -242,6 +260,8 @@ func (d *Detector) commit() {
 	for id, own := range d.forecast.metrics {
 		m := d.metrics[id]
 		m.series.commit()
+		// Sums depend on their order, and that must not depend on which lines were forecast when.
+		slices.SortStableFunc(own.teachings, func(a, b teaching) int { return cmp.Compare(a.slot, b.slot) })
 		for _, t := range own.teachings {
 			m.learn(t)
 		}

@@ -39,9 +39,12 @@ func (d *Detector) Interval() int {
 // A sample of the series has one in stride.
 const stride = 31
 
-// Workload guesses how many full tests the next window to close will take. It goes by a sample of the series.
+// Workload guesses how many full tests the next window to close will take. It goes by a sample of the series, and is 0 after Settle.
 func (d *Detector) Workload() int {
 	const dozeShare = 1.0 / 5 // of a test, with the chance that it wakes
+	if d.settled != unopened {
+		return 0
+	}
 	tests, end := 0.0, (d.buffer.closed+2)*d.buffer.length
 	for _, m := range d.metrics {
 		m.series.putBack()

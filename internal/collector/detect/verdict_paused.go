@@ -4,7 +4,7 @@ package detect
 func (d *Detector) Paused(line int) bool {
 	end := (d.buffer.closed + 1) * d.buffer.length
 	for _, r := range d.index[line].refs {
-		if d.metrics[r.metric].series.troubleFree(r.slot) {
+		if m := d.metrics[r.metric]; !m.limited() || m.series.troubleFree(r.slot) {
 			continue
 		}
 		if _, s, _ := d.view(r); s.HeldSince == 0 {

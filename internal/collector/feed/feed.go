@@ -90,6 +90,12 @@ type Large interface {
 	MostSeries() int
 }
 
+// A Watcher is a sink that wants to know when a write has more samples to give it.
+type Watcher interface {
+	// Parsing is called once a write's body is whole, and done once its last sample has been taken.
+	Parsing() (done func())
+}
+
 // Labels that every Influx point has, besides its tags.
 const (
 	// NameLabel is a Prometheus series' name. For an Influx field it is

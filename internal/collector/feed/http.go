@@ -138,6 +138,9 @@ func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *
 }
 
 func (rc *receiver) parseInTurn(sender *sender, parse func(*batch)) (Receipt, error) {
+	if watcher, ok := rc.sink.(Watcher); ok {
+		defer watcher.Parsing()()
+	}
 	sender.parsing.Lock()
 	defer sender.parsing.Unlock()
 	rc.parsing.Lock()

@@ -246,8 +246,11 @@ func (m *Memory) Withhold(window int64, found []float64, index map[string]int, c
 
 // ClearFault reports whether a p-value is that of a clear fault.
 func ClearFault(value float64) bool {
-	p, err := fdr.ParseP(value)
-	return err == nil && value > 0 && p >= fdr.Strong
+	if !(value > 0 && value < 1) { // ParseP would word an error for each line that has no verdict.
+		return false
+	}
+	p, _ := fdr.ParseP(value)
+	return p >= fdr.Strong
 }
 
 // Advance takes the window before this one into each line. It is done once a window, when it delays no report.
