@@ -46,6 +46,8 @@ type thrift struct {
 	seldom   rate.Sometimes
 	// usualGarbage is the percentage that was set for a usual heap, or 0 before the first review.
 	usualGarbage uint64
+	// allocated is how many bytes the heap had handed out, as of reviewed.
+	allocated uint64
 }
 
 func newThrift() *thrift {
@@ -59,7 +61,7 @@ func (t *thrift) review() {
 	used, known := processorTime()
 	share := float64(used-t.used) / float64(time.Since(t.reviewed))
 	t.used, t.reviewed = used, time.Now()
-	t.fitGarbage(known && share > strainedShare)
+	t.fitGarbage()
 	if mostThreads() < 2 || !known {
 		return
 	}
@@ -71,25 +73,26 @@ func (t *thrift) review() {
 	}
 }
 
-// A heap of over usualHeap gets no more room for garbage than that one, down to a quarter of the usual share. It is mostly series, which make none.
-const usualHeap = 64 << 20
-
-// A collector that takes over strainedShare of a core has the usual share whatever its heap. While many series are new, collecting would take most of its time.
-const strainedShare = 0.5
-
-func (t *thrift) fitGarbage(strained bool) {
+func (t *thrift) fitGarbage() {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	now := []metrics.Sample{{Name: "/gc/gogc:percent"}, {Name: "/gc/heap/live:bytes"}}
+	now := []metrics.Sample{{Name: "/gc/gogc:percent"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(now)
-	percent, live := now[0].Value.Uint64(), now[1].Value.Uint64()
+	percent, live, allocated := now[0].Value.Uint64(), now[1].Value.Uint64(), now[2].Value.Uint64()
 	t.usualGarbage = cmp.Or(t.usualGarbage, percent)
-	fitting := t.usualGarbage * usualHeap / min(max(live, usualHeap), 4*usualHeap)
-	if strained {
-		fitting = t.usualGarbage
-	}
-	if fitting != percent {
+	if fitting := garbagePercent(t.usualGarbage, live, allocated-t.allocated); fitting != percent {
 		debug.SetGCPercent(int(fitting))
 	}
+	t.allocated = allocated
+}
+
+// A heap of over usualHeap needs no more room for garbage than that one, down to a quarter of the usual share. It is mostly series, which make none.
+const usualHeap = 64 << 20
+
+// garbagePercent returns the room for garbage in a heap of so many live bytes, which has allocated so many in the last window.
+// A collection takes time in proportion to the heap, so a larger one must not have more of them: the room holds a window's garbage, up to the usual share.
+func garbagePercent(usual, live, inWindow uint64) uint64 {
+	least := usual * usualHeap / min(max(live, usualHeap), 4*usualHeap)
+	return min(max(100*inWindow/max(live, 1), least), usual)
 }

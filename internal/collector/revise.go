@@ -38,6 +38,7 @@ func (c *Collector) keep(window int64, duty *wire.Duty, values []float64, off ma
 	over := max(c.uplink.Decided(), window-a.Schedule().Horizon())
 	c.readings = slices.DeleteFunc(c.readings, func(r reading) bool { return r.window <= over })
 	r := reading{window: window, duty: duty, lineTable: c.lineTable, off: off}
+	r.notable = make([]verdict, 0, c.stats.outliers+c.stats.noData) // There will be about as many as in the last window.
 	cut := c.lineTable.cut()
 	for line, p := range values {
 		if r.probed.IsZero() && len(a.Addresses) > 0 && c.detector.Probed(line) {

@@ -91,14 +91,29 @@ type pairing struct {
 	checks, missing []*check
 }
 
-// pair gives a line that has no anchors a check for each series, as if the cluster lacked only its level.
+// pairRoom is the memory of the last pairing. All lines are paired several times a window while a collector warms up,
+// and collecting the garbage of that would take longer than the rest, the more so the larger its heap.
+type pairRoom struct {
+	all    []detect.Series
+	checks []*check
+	exact  map[anchor.Key]int
+	sole   map[string]int
+}
+
+// pair returns the pairing of the line at some position, which is valid until the next call.
+// It gives a line that has no anchors a check for each series, as if the cluster lacked only its level.
 // An anchor with no labels may be from before they were kept, and goes to its metric's only series.
-func (l *line) pair(all []detect.Series) pairing {
-	p := pairing{all: all, checks: make([]*check, len(all))}
+func (m *Memory) pair(l *line, position int) pairing {
+	room := &m.room
+	all := m.detector.SurveyInto(room.all, position)
+	room.all, room.checks = all, append(room.checks[:0], make([]*check, len(all))...)
+	p := pairing{all: all, checks: room.checks}
 	if !l.answered {
 		return p
 	}
-	exact, sole := map[anchor.Key]int{}, map[string]int{}
+	exact, sole := room.exact, room.sole
+	clear(exact)
+	clear(sole)
 	for i, s := range all {
 		if _, another := sole[s.Key.Metric]; another {
 			sole[s.Key.Metric] = -1
@@ -155,7 +170,7 @@ func (m *Memory) doubt(window int64, position int, l *line, news *News) (worst D
 	case !l.answered, l.listed && !slices.ContainsFunc(l.checks, func(c *check) bool { return !c.done && (c.series != "" || c.awaited(l)) }):
 		return Doubt{}
 	}
-	p := l.pair(m.detector.Survey(position))
+	p := m.pair(l, position)
 	l.sampled = len(p.all) > 0
 	l.founder = l.founder || l.sampled && l.past&anchor.New != 0 && window-l.answeredIn <= newFor
 	if lacking := p.lacking(l); len(lacking) > 0 {
@@ -196,7 +211,7 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 	if l.founder {
 		m.detector.NoteFounded(position)
 	}
-	p := l.pair(m.detector.Survey(position))
+	p := m.pair(l, position)
 	l.contested = l.contested || !l.reported && l.sampled && news.Told && blind
 	l.found = faulty && !blind
 	l.watched = !l.reported && news.Fresh && l.found

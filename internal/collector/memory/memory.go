@@ -80,8 +80,8 @@ type Memory struct {
 	// unmoved has, by position, the turn in which a line was last found not to have moved, or 0.
 	unmoved []int64
 	// offer reuses these, since a poll may ask it about every line.
-	survey          []detect.Series
 	anchors, before []anchor.Anchor
+	room            pairRoom
 
 	started  time.Time // this run
 	accepted int64     // the serial of the last acceptance acted on
@@ -90,7 +90,8 @@ type Memory struct {
 
 // New returns a Memory that knows no line.
 func New(detector *detect.Detector, window time.Duration) *Memory {
-	return &Memory{detector: detector, window: window, places: newPlaces(), lines: map[string]*line{}, pending: map[string]*acceptance{}, absent: map[string]*absence{}, offered: map[string][]byte{}, wellShared: map[string]bool{}}
+	room := pairRoom{exact: map[anchor.Key]int{}, sole: map[string]int{}}
+	return &Memory{detector: detector, window: window, room: room, places: newPlaces(), lines: map[string]*line{}, pending: map[string]*acceptance{}, absent: map[string]*absence{}, offered: map[string][]byte{}, wellShared: map[string]bool{}}
 }
 
 // Move comes before the Detector's SetLines. It returns whether each of the lines was there before.
@@ -349,7 +350,7 @@ func (m *Memory) Ready(position int) (ready bool, lacks string) {
 	all := m.detector.Survey(position)
 	l := m.lines[m.detector.Lines()[position]]
 	if l != nil {
-		p := l.pair(all)
+		p := m.pair(l, position)
 		if lacking := p.lacking(l); len(lacking) > 0 {
 			return false, lacking[0].told.Metric
 		}

@@ -15,8 +15,8 @@ func (m *Memory) offer(position int, name string) (anchors []anchor.Anchor, ok b
 	if !l.answered && (!l.restarted || l.reconfigured) {
 		return nil, false
 	}
-	m.survey, anchors = m.detector.SurveyInto(m.survey, position), m.anchors[:0]
-	p := l.pair(m.survey)
+	p := m.pair(l, position)
+	anchors = m.anchors[:0]
 	for i, s := range p.all {
 		a, kept := s.Anchor()
 		if p.checks[i] != nil {
