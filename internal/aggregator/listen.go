@@ -41,11 +41,12 @@ func (s *Server) serve(ctx context.Context) {
 		InContact: s.contact.within, Yield: s.yield, SourcesOf: s.sourcesOf, CheckMetricConfig: s.CheckMetricConfig, Started: time.Now(), Logger: s.Logger,
 	})
 	greet := func() func(context.Context) context.Context { return api.Greet(s.store) }
-	s.listen(ctx, readers, greet, listener.Route{Protocol: logProtocol, Role: principal.Aggregator, Serve: s.fromLog(s.raftLog.Serve)})
+	s.listen(ctx, s.raftLog.IsLoaded, readers, greet, listener.Route{Protocol: logProtocol, Role: principal.Aggregator, Serve: s.fromLog(s.raftLog.Serve)})
 }
 
 // listen serves the socket until ctx ends. greet, which may be nil, is for readers' connections.
-func (s *node) listen(ctx context.Context, readers http.Handler, greet func() func(context.Context) context.Context, more ...listener.Route) {
+// Until the state is loaded, only the further routes are open.
+func (s *node) listen(ctx context.Context, loaded func() bool, readers http.Handler, greet func() func(context.Context) context.Context, more ...listener.Route) {
 	public, private := listener.NewListener(), listener.NewListener()
 	for ln, handler := range map[*listener.Listener]http.Handler{public: s.publicHandler(readers), private: s.mesh} {
 		server := &http.Server{
@@ -62,17 +63,17 @@ func (s *node) listen(ctx context.Context, readers http.Handler, greet func() fu
 		go func() { _ = server.Serve(ln) }() // It ends only by Close.
 		defer server.Close()
 	}
-	opening := awaitOpening(ctx, s.hasMetVoters, s.ready)
+	opening := awaitOpening(ctx, func() bool { return loaded() && s.hasMetVoters() }, s.ready)
 	listener.Serve(ctx, s.Listener, listener.Config{
 		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Lag: s.Folder.Schedule.Lag, Sockets: s.sockets, Refused: s.metrics.connection, Logger: s.Logger,
 		LargestReport: s.ingest.LargestReport, SinceClose: s.sinceClose, Busy: s.ingest.Gathering, KeysReplaced: s.renewed.grown, Instead: s.consoleTLS,
 		Routes: append([]listener.Route{
-			{Protocol: "h2", Greet: greet, Serve: public.Admit},
-			{Protocol: "http/1.1", Greet: greet, Serve: public.Admit},
+			{Protocol: "h2", Open: loaded, Greet: greet, Serve: public.Admit},
+			{Protocol: "http/1.1", Open: loaded, Greet: greet, Serve: public.Admit},
 			{Protocol: wire.ReportProtocol, Role: principal.Collector, Open: s.ingest.TakesNewLinks, Soon: opening.soon, Hold: s.ingest.Gathering, Resume: true, Serve: opening.before(s.ingest.ServeLink)},
 			{Protocol: join.Protocol, Open: s.ready, Serve: func(conn net.Conn, _ principal.Identity) { s.serveJoin(ctx, conn) }},
-			{Protocol: revokedProtocol, Role: principal.Aggregator, Serve: s.serveSwap},
-			{Protocol: peerProtocol, Role: principal.Aggregator, Serve: s.fromPeer(func(conn net.Conn, _ uint64) {
+			{Protocol: revokedProtocol, Role: principal.Aggregator, Open: loaded, Serve: s.serveSwap},
+			{Protocol: peerProtocol, Role: principal.Aggregator, Open: loaded, Serve: s.fromPeer(func(conn net.Conn, _ uint64) {
 				private.Admit(conn, principal.Identity{})
 			})},
 		}, more...),

@@ -25,7 +25,9 @@ func runMerger(ctx context.Context, config Config) error {
 	f := newFollower(s)
 	s.wireOwner(f, relay{f}, window.Config{})
 	s.ingest.Anchors, s.scorers.Alerted = relay{f}, relay{f}.alerted
-	s.chores = append(s.chores, f.keepTime, s.copyRevocations, s.offerRevocations, func(ctx context.Context) { s.listen(ctx, http.HandlerFunc(noAPI), nil) })
+	s.chores = append(s.chores, f.keepTime, s.copyRevocations, s.offerRevocations, func(ctx context.Context) {
+		s.listen(ctx, func() bool { return true }, http.HandlerFunc(noAPI), nil)
+	})
 	if s.PaceGarbage {
 		s.chores = append(s.chores, func(ctx context.Context) { s.paceGarbage(ctx, f.storm.Load) })
 	}

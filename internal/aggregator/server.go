@@ -102,7 +102,7 @@ func open(config Config) (*Server, error) {
 	s.raftLog, err = raftlog.Open(raftlog.Config{
 		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: logMembers(s.Folder), TokenPath: s.Folder.TokenPath,
 		MembersPath: s.Folder.MembersPath, Removed: s.isRemoved,
-		Machine: s.store, Busy: s.deciding, Patience: s.expectedPause, Logger: s.Logger, FS: s.Host.FS, Pipe: s.Host.Pipe, Memory: s.Host.Memory,
+		Machine: s.store, LoadOutline: s.store.LoadOutline, Busy: s.deciding, Patience: s.expectedPause, Logger: s.Logger, FS: s.Host.FS, Pipe: s.Host.Pipe, Memory: s.Host.Memory,
 		Dial: func(ctx context.Context, m raftlog.Member) (net.Conn, error) {
 			return s.dial(ctx, m, logProtocol, s.lineage)
 		},
@@ -114,7 +114,7 @@ func open(config Config) (*Server, error) {
 	s.wireMetrics()
 	submitCall.Serve(s.mesh, s.submitted)
 	s.tokens.server = s
-	s.chores = append(s.chores, s.serve, s.keepTime, s.lead, s.recordLater, s.tokens.watchKeys, s.decideWindows)
+	s.chores = append(s.chores, s.keepTime, s.lead, s.recordLater, s.tokens.watchKeys, s.decideWindows)
 	if s.PaceGarbage {
 		s.chores = append(s.chores, func(ctx context.Context) { s.paceGarbage(ctx, s.inStorm) })
 	}
@@ -128,7 +128,21 @@ func open(config Config) (*Server, error) {
 	s.wireIncidents()
 	s.wireAdmin()
 	s.wireAnchors()
+	for i, chore := range s.chores {
+		s.chores[i] = s.onceLoaded(chore)
+	}
+	s.chores = append(s.chores, s.serve) // The log needs its peers while the state loads.
 	return s, nil
+}
+
+func (s *Server) onceLoaded(chore func(context.Context)) func(context.Context) {
+	return func(ctx context.Context) {
+		select {
+		case <-s.raftLog.Loaded():
+			chore(ctx)
+		case <-ctx.Done():
+		}
+	}
 }
 
 // Vouch implements api.Cluster.

@@ -205,7 +205,7 @@ func (s *store) restoreCommands(options RestoreOptions, lineage uint64) (command
 		return nil, nil
 	}
 	err = s.read(func(v *view) error {
-		if err := v.load(options.Machine); err != nil {
+		if err := v.load(options.Machine.Load); err != nil {
 			return fmt.Errorf("load the restored state: %w", err)
 		}
 		options.Machine.Publish()

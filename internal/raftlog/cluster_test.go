@@ -237,8 +237,10 @@ func (n *node) config() Config {
 	}
 }
 
-func (n *node) start() {
-	l, err := Open(n.config())
+func (n *node) start() { n.startWith(n.config()) }
+
+func (n *node) startWith(config Config) {
+	l, err := Open(config)
 	check(n.c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)

@@ -35,9 +35,12 @@ type Config struct {
 	// MembersPath, if set, names a file outside Dir in which the latest members are kept, so
 	// that an old or empty disk knows whom to ask. It is not looked up through FS.
 	MembersPath string
-	// Removed, if set, says that a replica is known to have left for good. It is first called once Machine is loaded, and must not block.
+	// Removed, if set, says that a replica is known to have left for good. It is first called after LoadOutline or else Machine.Load, and must not block.
 	Removed func(id uint64) bool
 	Machine Machine
+	// LoadOutline, if set, is called by Open in place of Machine.Load, for the little that Removed, Dial and the caller of Serve need.
+	// Run then loads the machine while the guard runs. After an outage that needs every voter, so the slowest would otherwise hold up all.
+	LoadOutline func(Reader) error
 	// Dial opens an authenticated connection, which the member passes to its Serve.
 	Dial func(context.Context, Member) (net.Conn, error)
 	// Busy, if set, says that an election would delay urgent work. A leader that fails meanwhile is

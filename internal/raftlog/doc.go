@@ -24,6 +24,8 @@
 // of voters that any other tells it, or that of members.json. Unless most voters have stayed up, it gives unknown
 // members 1 s to call. lab/recovery checks every state of a small model of this.
 //
+// Those rounds need only the log, so the machine can load meanwhile: see [Config.LoadOutline].
+//
 // A mere restart of the process needs none of that. The machine's memory says how far its last run had written, and the
 // voters that stayed up say that no other run came in between.
 //

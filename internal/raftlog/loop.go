@@ -58,7 +58,7 @@ func (r *replica) loop(ctx context.Context) {
 // the latest. Any beyond the limit passed while this process was not running, and
 // say nothing about its peers, so they are dropped. Nor do those at which it is behind with its sockets.
 func (r *replica) tick(last time.Time, limit int) time.Time {
-	if r.store.damaged.Load() {
+	if r.store.damaged.Load() && r.raftLog.IsLoaded() { // A repair draws on what the machine holds.
 		r.node.Damaged()
 	}
 	if busy := r.raftLog.cfg.Busy; busy != nil {

@@ -16,7 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/support/volatile"
 )
 
-// Open reads the data folder and loads the machine. The caller must then call
+// Open reads the data folder and loads the machine, or its outline. The caller must then call
 // Run, which releases all that Open took.
 func Open(cfg Config) (*Log, error) {
 	if cfg.ID == 0 || cfg.Machine == nil || cfg.Dial == nil {
@@ -37,7 +37,7 @@ func Open(cfg Config) (*Log, error) {
 		return nil, err
 	}
 	f.stillTables = cfg.stillTables
-	l := &Log{cfg: cfg, folder: f, members: members}
+	l := &Log{cfg: cfg, folder: f, members: members, loaded: make(chan struct{})}
 	l.published.Store(&publishedStatus{Status: Status{Phase: PhaseRecovering}, superseded: make(chan struct{})})
 	err = l.openReplica()
 	if errors.Is(err, ErrDamaged) {

@@ -22,6 +22,20 @@ type Log struct {
 	published atomic.Pointer[publishedStatus]
 	rebuilds  atomic.Int64
 	room      atomic.Pointer[Room]
+	loaded    chan struct{}
+}
+
+// Loaded is closed once the machine has been loaded. The replica does not serve before that.
+func (l *Log) Loaded() <-chan struct{} { return l.loaded }
+
+// IsLoaded reports whether Loaded is closed.
+func (l *Log) IsLoaded() bool {
+	select {
+	case <-l.loaded:
+		return true
+	default:
+		return false
+	}
 }
 
 // Rebuilds counts the stores that have been set aside as damaged, since Open was called.

@@ -71,13 +71,22 @@ func newReplica(l *Log, s *store) (*replica, error) {
 		events: make(chan func(), eventBacklog), writes: newQueue[core.Write](), syncs: newQueue[core.Write](), steps: newQueue[core.Step](),
 		keeps: newQueue[chan<- outcome](), proposals: map[uint64]proposal{},
 	}
-	// During a repair the machine keeps what it holds until a copy is installed.
-	if l.replica.Load() == nil {
-		if err := r.loadMachine(); err != nil {
-			return nil, err
+	switch outline := l.cfg.LoadOutline; {
+	case l.IsLoaded(): // During a repair the machine keeps what it holds until a copy is installed.
+	case outline != nil:
+		err = s.read(func(v *view) error { return v.load(outline) })
+	default:
+		if err = r.loadMachine(); err == nil {
+			close(l.loaded)
 		}
 	}
-	cfg := core.Config{ID: l.cfg.ID, Previous: r.previousRun(), Now: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log}
+	if err != nil {
+		return nil, err
+	}
+	cfg := core.Config{
+		ID: l.cfg.ID, Previous: r.previousRun(), Loading: !l.IsLoaded(),
+		Now: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log,
+	}
 	cfg.KeepBytes = 2 * int(memTableSize(l.folder))
 	l.recollect(&cfg)
 	if r.node, err = core.New(cfg, stored); err != nil {
@@ -96,11 +105,29 @@ func newReplica(l *Log, s *store) (*replica, error) {
 
 func (r *replica) loadMachine() error {
 	machine := r.raftLog.cfg.Machine
-	if err := r.store.read(func(v *view) error { return v.load(machine) }); err != nil {
+	if err := r.store.read(func(v *view) error { return v.load(machine.Load) }); err != nil {
 		return fmt.Errorf("load the applied state: %w", err)
 	}
 	r.loadMirror()
 	machine.Publish()
+	return nil
+}
+
+// finishLoading loads the machine, if Open has loaded only its outline.
+func (r *replica) finishLoading() error {
+	if r.raftLog.IsLoaded() {
+		return nil
+	}
+	began := time.Now()
+	r.machineMu.Lock()
+	err := r.loadMachine()
+	r.machineMu.Unlock()
+	if err != nil {
+		return err
+	}
+	r.log.Debug("loaded the state", "took", time.Since(began))
+	close(r.raftLog.loaded)
+	r.post(r.node.Loaded)
 	return nil
 }
 
@@ -112,7 +139,12 @@ func (r *replica) run(ctx context.Context) error {
 	r.work(func() error { return r.keeps.consume(r.life, r.keep) })
 	r.work(func() error { return r.writes.consume(r.life, r.write) })
 	r.work(func() error { return r.syncs.consume(r.life, r.sync) })
-	r.work(func() error { return r.steps.consume(r.life, r.apply) })
+	r.work(func() error {
+		if err := r.finishLoading(); err != nil {
+			return err
+		}
+		return r.steps.consume(r.life, r.apply)
+	})
 	r.work(r.scrub)
 	r.work(r.watchRoom)
 	r.work(r.reclaim)

@@ -104,6 +104,8 @@ func (l *Log) serveTransfer(conn net.Conn) {
 	}
 	switch {
 	case err != nil:
+	case !l.IsLoaded(): // The machine's memory stands in for corrupt blocks, so the answer could lack what is not lost.
+		err = ErrRecovering
 	case request.Items != nil:
 		err = l.exportItems(movingConn{conn}, *request.Items)
 	case request.Keys != nil:

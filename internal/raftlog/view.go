@@ -40,9 +40,9 @@ func (v *view) fail(err error) error {
 }
 
 // load has a machine load the view.
-func (v *view) load(machine Machine) error {
+func (v *view) load(load func(Reader) error) error {
 	v.ofMachine = true
-	return machine.Load(v)
+	return load(v)
 }
 
 // outcome returns the view's first error, or else err.

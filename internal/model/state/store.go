@@ -129,6 +129,17 @@ func (s *Store) Load(r raftlog.Reader) error {
 	return errors.Join(err, s.loadPosition(r))
 }
 
+// LoadOutline publishes a head that says only which aggregators may be heard. Load must follow.
+func (s *Store) LoadOutline(r raftlog.Reader) error {
+	renewals, err := loadRenewals(r)
+	s.head = Head{Renewals: renewals}
+	if err := errors.Join(err, load(r, keySetup, &s.head.Setup)); err != nil {
+		return err
+	}
+	s.Publish()
+	return nil
+}
+
 // loadLines reads all that grows with the lines. That is nearly all of a start, so it takes two cores.
 func (h *Head) loadLines(r raftlog.Reader) (owners addressIndex, _ error) {
 	var beside errgroup.Group

@@ -137,6 +137,7 @@ func (g *guard) tick() {
 	switch age := g.n.now - g.began; {
 	case g.stage == rest && age >= restTicks:
 		g.begin(fence, g.raise)
+	case g.awaitsLoad() && age%restTicks != 0: // Each poll holds up a peer's log for a sync.
 	case g.stage != rest && age%pollTicks == 0:
 		g.poll()
 	}
@@ -177,9 +178,16 @@ func (g *guard) receive(m Message) {
 	if g.floor == nil && g.witnessed() {
 		g.n.raiseTerm(g.highestTerm()) // The last run may have led a term that it had yet to store.
 		g.lift()
-	} else if g.quorate() {
+	} else if g.quorate() && !g.awaitsLoad() {
 		g.advance()
 	}
+}
+
+// awaitsLoad says that the cluster is running without this node, which is still loading. Its fence
+// would cost an election, and would do so at each try if it cannot load. It is only after an outage that others need it sooner.
+func (g *guard) awaitsLoad() bool {
+	t := g.tally()
+	return g.n.cfg.Loading && g.stage == listen && t.answered-t.suspect >= g.membership.majority()
 }
 
 // sameLineage says whether an answer counts. An empty node that has not yet
@@ -257,6 +265,9 @@ func (g *guard) catchUp() {
 
 func (g *guard) lift() {
 	n := g.n
+	if n.cfg.Loading {
+		return
+	}
 	n.guard = nil
 	if n.election.campaignAt < n.now+retryTicks {
 		n.campaignIn(retryTicks)

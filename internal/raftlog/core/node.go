@@ -23,6 +23,8 @@ type Config struct {
 	Removed func(id uint64) bool
 	// Previous, if not 0, is the Start of an earlier run of which the disk is known to hold every synced write.
 	Previous uint64
+	// Loading says that the driver cannot apply entries until it calls Loaded. The guard does its rounds meanwhile, but does not lift.
+	Loading bool
 	// Now is the time by which a witness measures a voter's stop. Ticks will not do, since a paused replica gets none.
 	Now func() time.Time
 	// Rand must give a different sequence at each start.
@@ -138,6 +140,14 @@ func New(cfg Config, stored Stored) (*Node, error) {
 
 // Start tells this run of the replica from every other.
 func (n *Node) Start() uint64 { return n.start }
+
+// Loaded ends Config.Loading.
+func (n *Node) Loaded() {
+	n.cfg.Loading = false
+	if g := n.guard; g != nil && g.floor == nil { // The round's answers may be seconds old.
+		g.begin(g.stage, g.raise)
+	}
+}
 
 // nonce returns a random number that is never 0.
 func (n *Node) nonce() uint64 { return n.cfg.Rand.Uint64() | 1 }

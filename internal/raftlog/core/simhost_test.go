@@ -38,6 +38,8 @@ type host struct {
 	// before this start, or by a leader of termBefore, the highest term stored until then.
 	mustHold   Point
 	termBefore uint64
+	// loadedAt is the tick from which this start can apply entries.
+	loadedAt int
 	// highestTerm and votes outlive the disk.
 	highestTerm uint64
 	votes       map[uint64]uint64
@@ -52,6 +54,9 @@ func (h *host) start() {
 	}
 	for _, peer := range h.w.hosts {
 		cfg.Seeds = append(cfg.Seeds, peer.id)
+	}
+	if h.w.longestLoad > 0 {
+		cfg.Loading, h.loadedAt = true, h.w.now+h.w.rand.IntN(h.w.longestLoad)
 	}
 	node, err := New(cfg, h.disk.current().Stored)
 	if err != nil {
@@ -91,6 +96,12 @@ func (h *host) tick() {
 	if !h.awake() {
 		return
 	}
+	if h.node.cfg.Loading && h.node.guard == nil {
+		h.w.failf("host %d takes part before it has loaded", h.id)
+	}
+	if h.node.cfg.Loading && h.w.now >= h.loadedAt {
+		h.node.Loaded()
+	}
 	idle := h.node.Idle()
 	if h.node.raft.HasReady() {
 		idle = 0 // A fault has given it work.
@@ -114,7 +125,7 @@ func (h *host) tick() {
 	for h.node != nil && h.w.now >= h.diskAt && len(h.buffered) > 0 && h.w.chance(0.92) {
 		h.sync()
 	}
-	for h.node != nil && len(h.steps) > 0 && h.w.chance(h.w.applyRate) {
+	for h.node != nil && len(h.steps) > 0 && !h.node.cfg.Loading && h.w.chance(h.w.applyRate) {
 		h.apply()
 	}
 	if h.node != nil && h.fetch != 0 && h.w.chance(0.2) {

@@ -31,6 +31,8 @@ type world struct {
 	blocked map[[2]uint64]int
 	// remembers gives the hosts a memory that outlives their processes.
 	remembers bool
+	// longestLoad, if set, is the most ticks for which a start goes on loading.
+	longestLoad int
 	// calm stops all faults.
 	calm  bool
 	trace func(string, ...any)
