@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/admin"
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 const readinessCall peer.Method[uint64, []admin.Readiness] = "readiness"
@@ -20,7 +21,23 @@ func (s *Server) wireAdmin() {
 	s.admin.Planner, s.admin.server = admin.New(s.store, s, s.Logger), s
 	s.duties = append(s.duties, duty{"carrying changes through", s.admin.Run}, duty{"storing checkpoints of the inventory", s.admin.Checkpoint},
 		duty{"marking shared addresses", s.admin.MarkSharing})
+	s.chores = append(s.chores, s.indexNames)
 	s.wireMembers()
+}
+
+// indexNames spares the first edit of an address the wait for that index. A cluster with no facts is seldom edited.
+func (s *Server) indexNames(ctx context.Context) {
+	yield := func() error {
+		if s.raftLog.Status().Leader == 0 { // No set can be made, so the cores are free.
+			return ctx.Err()
+		}
+		return s.yield(ctx)
+	}
+	for err := ctx.Err(); err == nil; err = clock.Tick(ctx, pulse) {
+		if head := s.store.Head(); head.Current != nil && !head.Facts.Empty() {
+			_ = head.Current.Inventory.IndexNames(yield) // It fails only as ctx ends.
+		}
+	}
 }
 
 func (s *node) readiness(_ context.Context, epoch uint64) ([]admin.Readiness, error) {

@@ -20,6 +20,11 @@ func (s *server) editInventory(c *call) (any, error) {
 	if c.Header.Get(client.PositionHeader) != "" { // Only a change without one may be run again.
 		c.content, c.packed = nil, nil
 	}
+	if head := s.Store.Head(); head.Current != nil { // After a restart, a feed's edits would otherwise build it ahead of the first set.
+		if err := head.Current.Inventory.IndexNames(func() error { return s.Yield(c.Context()) }); err != nil {
+			return nil, outcome(err)
+		}
+	}
 	ctx, cancel := context.WithTimeout(c.Context(), adminTimeout)
 	defer cancel()
 	result, err := s.Admin.Edit(ctx, edit, rows, s.mark(c, ""))

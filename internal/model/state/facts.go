@@ -107,7 +107,7 @@ func (c *change) storeAmendment(amended facts.Amendment) error {
 }
 
 // adoptFacts replaces the whole table with one that came in an epoch: the cluster's first, or one of 0.4.0 or earlier.
-func (c *change) adoptFacts(listed *facts.Table, epoch *ActiveEpoch) error {
+func (c *change) adoptFacts(listed *facts.Table) error {
 	c.dropLargeEdit()
 	for number := range c.head.Facts.Pages() {
 		if listed.Page(number) == "" {
@@ -115,7 +115,6 @@ func (c *change) adoptFacts(listed *facts.Table, epoch *ActiveEpoch) error {
 		}
 	}
 	c.head.Facts, *c.owners = listed, indexAddresses(listed)
-	indexNames(listed, epoch)
 	return c.storeFacts()
 }
 
@@ -124,22 +123,13 @@ type addressIndex struct{ get func() *facts.Index }
 
 func builtIndex(x *facts.Index) addressIndex { return addressIndex{func() *facts.Index { return x }} }
 
-// At 20 million lines, the index of addresses and that of names each take over a second. No window needs them, but the first edit of an address needs both.
-// So they are built in the background, where a starting voter has time to spare while the log's guard runs.
-
+// indexAddresses starts on an index in the background. That takes over a second at 20 million lines, and no window needs it.
 func indexAddresses(known *facts.Table) addressIndex {
 	index := addressIndex{sync.OnceValue(func() *facts.Index { return facts.NewIndex(known) })}
 	if !known.Empty() {
 		go index.get()
 	}
 	return index
-}
-
-// indexNames does nothing for a cluster with no facts, which is seldom edited.
-func indexNames(known *facts.Table, epoch *ActiveEpoch) {
-	if !known.Empty() && epoch != nil {
-		go epoch.Inventory.Lookup("")
-	}
 }
 
 func (c *change) storeFacts() error {

@@ -76,7 +76,7 @@ func (s *Stage) apply(c *change) ([]byte, error) {
 		return refuse("epoch %d reuses or drops a line's or a collector's id", active.Number)
 	}
 	if listed := active.Inventory.TakeListed(); listed != nil {
-		if err := c.adoptFacts(listed, active); err != nil {
+		if err := c.adoptFacts(listed); err != nil {
 			return nil, err
 		}
 	}

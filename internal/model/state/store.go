@@ -123,7 +123,6 @@ func (s *Store) Load(r raftlog.Reader) error {
 	if err := s.silences.load(r, head.silenceHorizon()); err != nil {
 		return err
 	}
-	indexNames(head.Facts, head.Current)
 	bases, err := lastBases(r, head.Last)
 	s.head, s.bases, s.missed, s.owners = head, bases, missed, owners
 	return errors.Join(err, s.loadPosition(r))

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // hashIndex is an open-addressed table from a key to its latest id in [from, to). The keys are kept elsewhere.
@@ -20,14 +21,22 @@ type hashIndex[K comparable] struct {
 }
 
 func (x *hashIndex[K]) build(keyOf func(uint32) K) {
+	x.makeRoom()
+	x.enterRange(keyOf, x.from, x.to)
+}
+
+func (x *hashIndex[K]) makeRoom() {
 	x.seed, x.slots = maphash.MakeSeed(), make([]uint32, 1<<bits.Len(4*uint(x.to-x.from)/3))
 	x.idMask = 1<<bits.Len(uint(x.from)+3*uint(len(x.slots))/4) - 1
 	clear(x.slots) // Fresh memory that is read before it is written takes two page faults.
+}
+
+func (x *hashIndex[K]) enterRange(keyOf func(uint32) K, from, to uint32) {
 	// Each key's first slot misses the processor's cache. Read in a tight loop, those misses overlap.
 	const batch = 256
 	var hashes [batch]uint64
-	for from := x.from; from < x.to; from += batch {
-		count, read := min(batch, x.to-from), uint32(0)
+	for ; from < to; from += batch {
+		count, read := min(batch, to-from), uint32(0)
 		for i := range count {
 			hashes[i] = maphash.Comparable(x.seed, keyOf(from+i))
 		}
@@ -82,7 +91,33 @@ type layers[K comparable] []*layer[K]
 
 type layer[K comparable] struct {
 	hashIndex[K]
-	built sync.Once
+	built atomic.Bool
+	// mu is held for a step, and guards entered.
+	mu      sync.Mutex
+	entered uint32
+}
+
+// idsPerStep take a few milliseconds.
+const idsPerStep = 1 << 16
+
+// step builds a little more. Any number of callers share the work, so one that is in a hurry never waits for one that is not.
+func (x *layer[K]) step(keyOf func(uint32) K) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.slots == nil {
+		x.makeRoom()
+	}
+	from := x.from + x.entered
+	to := min(from+idsPerStep, x.to)
+	x.enterRange(keyOf, from, to)
+	x.entered += to - from
+	x.built.Store(to == x.to)
+}
+
+func (x *layer[K]) finish(keyOf func(uint32) K) {
+	for !x.built.Load() {
+		x.step(keyOf)
+	}
 }
 
 // upTo returns the index of the list once it has so many ids. A layer is over four times as large as the next, so there are few.
@@ -102,7 +137,7 @@ func (l layers[K]) upTo(ids int) layers[K] {
 
 func (l layers[K]) find(keyOf func(uint32) K, key K) (uint32, bool) {
 	for _, x := range slices.Backward(l) {
-		x.built.Do(func() { x.build(keyOf) })
+		x.finish(keyOf)
 		if id, found := x.find(keyOf, key); found {
 			return id, true
 		}

@@ -123,6 +123,21 @@ func (v *Inventory) Lookup(name string) (uint32, bool) {
 	return v.nameIndex.find(v.Name, name)
 }
 
+// IndexNames builds what is left of Lookup's index, which takes seconds for tens of millions of lines.
+// It calls yield before each small step, unless the whole takes only one. An error of that ends it.
+func (v *Inventory) IndexNames(yield func() error) error {
+	for _, x := range v.nameIndex {
+		for x.to-x.from > idsPerStep && !x.built.Load() {
+			if err := yield(); err != nil {
+				return err
+			}
+			x.step(v.Name)
+		}
+		x.finish(v.Name)
+	}
+	return nil
+}
+
 // Place returns where an issued line is, or last was.
 func (v *Inventory) Place(id uint32) Place { return v.places.At(v.placeOf.At(id)) }
 

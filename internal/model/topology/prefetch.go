@@ -12,7 +12,7 @@ func (v *Inventory) Prefetch(ids []uint32, names []string) []uint32 {
 		return ids
 	}
 	x := v.nameIndex[0] // It has at least four fifths of the names.
-	x.built.Do(func() { x.build(v.Name) })
+	x.finish(v.Name)
 	hashes, mask, read := make([]uint64, len(names)), uint64(len(x.slots)-1), uint32(0)
 	for i, name := range names {
 		hashes[i] = maphash.Comparable(x.seed, name)
