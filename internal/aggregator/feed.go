@@ -143,7 +143,7 @@ func (s *Server) feed(merger *peer.End[briefing, word], exchange *anchors.Exchan
 		head, changed := s.store.Watch()
 		b := briefing{Lineage: head.Lineage, News: teller.Tell(head, *wanted.Load(), time.Now())}
 		if b.News != nil && b.News.Chain != nil {
-			storm = s.inStorm()
+			storm = s.strain() == inStorm
 		}
 		b.Storm, polls = storm, b.tellPolls(polls, exchange.Polls(), *wanted.Load())
 		if (b.News != nil || len(b.Opened)+len(b.Closed) > 0) && !merger.Send(b) || clock.Sleep(merger, feedPause) != nil {

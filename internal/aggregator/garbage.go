@@ -43,13 +43,13 @@ const mergerGarbage = 64 << 20
 const rushLinks = 200
 
 // paceGarbage keeps the garbage collector from taking half of the cores between a close and its readers.
-func (s *node) paceGarbage(ctx context.Context, inStorm func() bool) {
+func (s *node) paceGarbage(ctx context.Context, stormy func() bool) {
 	var busy atomic.Bool
 	// The runtime takes a share of the live heap, so that is worked out again whenever the live heap is.
 	afterEachCollection(ctx, func() { s.allowGarbage(busy.Load()) })
 	schedule := s.Folder.Schedule
 	for {
-		links, storm := s.ingest.Links(), inStorm()
+		links, storm := s.ingest.Links(), stormy()
 		busy.Store(storm)
 		s.allowGarbage(storm)
 		closes := schedule.Close(schedule.LastClosed(s.Now()) + 1)
@@ -88,17 +88,6 @@ func (s *node) makeRoom(storm bool) {
 	if room < needed && used-live > needed/2 {
 		runtime.GC()
 	}
-}
-
-// inStorm reports whether over a tenth of the lines alerted in the latest window.
-func (s *Server) inStorm() (storm bool) {
-	if head := s.store.Head(); head.Current != nil {
-		_ = s.store.Summaries(head.Latest, head.Latest+1, false, func(latest wire.Summary) bool { // It is false until that can be read.
-			storm = 10*latest.AlertLines > head.Current.Inventory.Len()
-			return false
-		})
-	}
-	return storm
 }
 
 func afterEachCollection(ctx context.Context, do func()) {

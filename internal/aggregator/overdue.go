@@ -84,7 +84,7 @@ func (s *Server) standAsideIfOverdue(leading context.Context) error {
 			continue
 		}
 		succession := s.raftLog.Succession(leading)
-		allowed, longest := allowance(head.Current.Rule.Lines, succession, s.stormLately(head), proven)
+		allowed, longest := allowance(head.Current.Rule.Lines, succession, s.strain() >= afterStorm, proven)
 		switch {
 		case !succession.Workable || succession.Fresh+succession.Aside == 0:
 			excused, heard = now, time.Now()
@@ -123,16 +123,6 @@ func allowance(lines int, succession raftlog.Succession, storm, proven bool) (al
 		return lastResort, lastResort
 	}
 	return 2 * usual, 2 * usual
-}
-
-// stormLately reports whether over a tenth of the lines alerted in some window of the last minute that has a record.
-func (s *Server) stormLately(head *state.Head) (storm bool) {
-	first := head.Latest - int64(aftermath/head.Schedule.Window)
-	_ = s.store.Summaries(max(first, head.Oldest), head.Latest+1, true, func(w wire.Summary) bool { // It is false until they can be read.
-		storm = 10*w.AlertLines > head.Current.Inventory.Len()
-		return !storm
-	})
-	return storm
 }
 
 func (s *Server) hearsMostVoters() bool {

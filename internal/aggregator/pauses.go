@@ -16,8 +16,6 @@ const (
 	leastThreads = 6
 	// pausePerLine is how long work on every line may still stop the whole process.
 	pausePerLine = 55 * time.Nanosecond
-	// aftermath is for how long incidents, reports and readers go on working through a storm or a backlog.
-	aftermath = time.Minute
 )
 
 // wirePauses lets the kernel, which can interrupt anything, share out a small machine's cores.
@@ -37,10 +35,10 @@ func (s *Server) expectPauses(ctx context.Context) {
 		if head.Current == nil {
 			continue
 		}
-		if len(head.Missed) > 0 || s.inStorm() {
+		if len(head.Missed) > 0 {
 			heavy = time.Now()
 		}
-		if time.Since(heavy) < aftermath {
+		if time.Since(heavy) < aftermath || s.strain() != calm {
 			patience = time.Duration(head.Current.Rule.Lines) * pausePerLine
 		}
 		s.patience.Store(int64(patience))

@@ -56,7 +56,8 @@ type Server struct {
 	raftLog *raftlog.Log
 	admin   administration
 	// patience is how long the work in hand may pause this process, in nanoseconds.
-	patience atomic.Int64
+	patience  atomic.Int64
+	lastStorm lastStorm
 	// questions counts the calls for evidence.
 	questions *semaphore.Weighted
 	// listLanes is held by the commits that end late lists.
@@ -116,7 +117,7 @@ func open(config Config) (*Server, error) {
 	s.tokens.server = s
 	s.chores = append(s.chores, s.keepTime, s.lead, s.recordLater, s.tokens.watchKeys, s.decideWindows)
 	if s.PaceGarbage {
-		s.chores = append(s.chores, func(ctx context.Context) { s.paceGarbage(ctx, s.inStorm) })
+		s.chores = append(s.chores, func(ctx context.Context) { s.paceGarbage(ctx, func() bool { return s.strain() == inStorm }) })
 	}
 	s.duties = []duty{{"mirroring the members", s.mirrorMembers}}
 	s.wirePauses()
