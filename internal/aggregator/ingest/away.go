@@ -79,7 +79,7 @@ func (in *Server) callBack() {
 		links := slices.DeleteFunc(in.away.links, func(l *link) bool { return l.closed.Load() })
 		due = nil
 		if ready {
-			due, links = in.mostPreferring(links)
+			due, links = in.nextToCall(links)
 		}
 		in.away.links, waiting = links, len(links) > 0
 		in.away.mu.Unlock()
@@ -113,10 +113,12 @@ func tellAway(links []*link, tell func(*link)) {
 // wait here are of collectors whose own owners are calling them back too. They would take the cores, and scatter reports.
 func (in *Server) TakesNewLinks() bool { return in.away.callers.Load() == 0 && in.Ready() }
 
-// mostPreferring splits off those of some links whose committees rank this aggregator highest.
-func (in *Server) mostPreferring(links []*link) (first, rest []*link) {
+// nextToCall splits off those of some links whose committees rank this aggregator highest.
+// While a set has the way, it takes only those that the set may need: a collector that makes deposits needs no link for it.
+func (in *Server) nextToCall(links []*link) (first, rest []*link) {
 	var byRank [wire.Owners][]*link
-	head := in.Head()
+	head, yielding := in.Head(), in.SetHasTheWay != nil && in.SetHasTheWay()
+	newest := head.Schedule.LastClosed(in.Now())
 	for _, l := range links {
 		rank := len(byRank) - 1
 		if committee, _, seated := head.Current.Seat(l.listedAs); seated {
@@ -124,14 +126,18 @@ func (in *Server) mostPreferring(links []*link) (first, rest []*link) {
 				rank = min(rank, at)
 			}
 		}
-		byRank[rank] = append(byRank[rank], l)
+		if yielding && l.deposits.Load() && (rank > 0 || slices.Contains(in.Reports.HeldLive(l.listedAs), newest)) {
+			rest = append(rest, l)
+		} else {
+			byRank[rank] = append(byRank[rank], l)
+		}
 	}
 	for rank, some := range byRank {
 		if len(some) > 0 {
-			return some, slices.Concat(byRank[rank+1:]...)
+			return some, slices.Concat(append(byRank[rank+1:], rest)...)
 		}
 	}
-	return nil, nil
+	return nil, rest
 }
 
 // takeDeposit holds a report that has come in an outage. The first leader then has its committee's view at once, and not after the
@@ -152,7 +158,7 @@ func (l *link) takeDeposit(body []byte) error {
 
 func (l *link) turnAway(othersOut []byte) {
 	frames := wire.Frame(wire.KindRefusal, notServing().Encode())
-	if l.heedsOthersOut.Load() {
+	if l.deposits.Load() {
 		frames = append(frames, othersOut...)
 	}
 	l.write(frames)

@@ -67,6 +67,8 @@ type Config struct {
 	AllHeard func() bool
 	// OthersOut, if set, asks the other aggregators whether they take reports, and returns the addresses of those that say no.
 	OthersOut func(context.Context) []string
+	// SetHasTheWay, if set, reports whether other large work must wait for a set just now.
+	SetHasTheWay func() bool
 	// Lead, if set, returns what wire.KindLead should say, or 0.
 	Lead func() time.Duration
 	// Strands, if set, reports whether a JSON report could miss its set if its sender stopped here. It may take a round trip to find out.

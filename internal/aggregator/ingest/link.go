@@ -51,8 +51,8 @@ type link struct {
 	// describes says that the collector wants a KindWelcome, and welcomed is the config that the last one named.
 	describes atomic.Bool
 	welcomed  string
-	// heedsOthersOut says that it wants those frames once it has ended.
-	heedsOthersOut atomic.Bool
+	// deposits is the flag wire.Deposits.
+	deposits atomic.Bool
 }
 
 // idler is a connection that needs no goroutine while it waits. See the listener's frames.
@@ -246,7 +246,7 @@ func (l *link) serveFrame() error {
 			}
 			l.describes.Store(len(body) > n && body[n]&wire.Describes != 0)
 			l.facts.mayTrail.Store(len(body) > n && body[n]&wire.ToleratesLag != 0)
-			l.heedsOthersOut.Store(len(body) > n && body[n]&wire.HeedsOthersOut != 0)
+			l.deposits.Store(len(body) > n && body[n]&wire.Deposits != 0)
 			answersPulls := len(body) > n && body[n]&wire.AnswersPulls != 0
 			l.Reports.SetAnswersPulls(c.id, answersPulls)
 			l.pulls.hear(answersPulls)

@@ -21,7 +21,7 @@ func (u *Uplink) SetPolling(windows int) {
 }
 
 func (u *Uplink) pollingPing() []byte {
-	flags := byte(wire.AnswersPulls | wire.ToleratesLag | wire.HeedsOthersOut)
+	flags := byte(wire.AnswersPulls | wire.ToleratesLag | wire.Deposits)
 	if u.config.WarmsUp {
 		flags |= wire.WarmsUp
 	}

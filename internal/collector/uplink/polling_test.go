@@ -14,7 +14,7 @@ func TestEveryOwnerLearnsHowOftenTheCollectorPolls(t *testing.T) {
 			time.Sleep(time.Minute)
 			c.locked(func() {
 				for _, name := range owners {
-					if got := c.nodes[name].polling; !bytes.Equal(got, []byte{windows, wire.AnswersPulls | wire.ToleratesLag | wire.HeedsOthersOut}) {
+					if got := c.nodes[name].polling; !bytes.Equal(got, []byte{windows, wire.AnswersPulls | wire.ToleratesLag | wire.Deposits}) {
 						t.Errorf("%s was told %v, want %d", name, got, windows)
 					}
 				}

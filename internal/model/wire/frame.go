@@ -76,6 +76,9 @@ const AnswersPulls = 2
 // ToleratesLag is the flag that says that its spare links may name a revision of facts that is some seconds old.
 const ToleratesLag = 8
 
+// Deposits is the flag that says that it sends KindDeposit, and takes KindOthersOut.
+const Deposits = 16
+
 // Frames from a collector, then frames from an aggregator.
 const (
 	KindReport Kind = 1

@@ -6,12 +6,9 @@ import (
 	"slices"
 )
 
-// KindOthersOut follows a Refusal on a connection that is kept (see KindReopen), for a collector that has said [HeedsOthersOut].
+// KindOthersOut follows a Refusal on a connection that is kept (see KindReopen), for a collector that has said [Deposits].
 // It has the [OthersOut] that hold until the next one.
 const KindOthersOut Kind = 38
-
-// HeedsOthersOut is the flag of a KindPing that asks for those.
-const HeedsOthersOut = 16
 
 // OthersOut names the aggregators that have just told the sender that they take no reports either.
 // Each is the CRC-32 of its address, in four big-endian bytes.
