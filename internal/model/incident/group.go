@@ -107,20 +107,18 @@ func (g *grouping) clusters(parts []part, seeds []*tracked) (clusters []*cluster
 	g.climb()
 
 	for source, p := range parts {
-		var others lineset.Set
-		for line := range p.Lines.All() {
+		clusterOf := func(line uint32) *cluster {
 			top := g.holder(line).top
 			if top == nil || !top.sure || !g.draws(top, p.from) {
-				others.Push(line)
-				continue
+				return nil
 			}
 			if top.cluster == nil {
 				top.cluster = &cluster{site: top.site, lines: top.lines}
 				clusters = append(clusters, top.cluster)
 			}
-			top.cluster.push(source, p, line)
+			return top.cluster
 		}
-		if len(others) > 0 {
+		if others := g.topology.distribute(source, p, clusterOf); len(others) > 0 {
 			rest = append(rest, p.with(others))
 		}
 	}
@@ -140,16 +138,16 @@ func (g *grouping) draws(b *branch, from *tracked) bool {
 // count adds some lines to the branches just above them.
 func (g *grouping) count(lines lineset.Set) {
 	sure := lines.In(g.sure)
-	add := func(line uint32) *branch {
+	add := func(line uint32, n int) *branch {
 		b := g.holder(line)
-		b.lines, b.loose, b.pieces, b.thin, b.largest = b.lines+1, b.loose+1, b.pieces+1, b.thin+1, [2]int{1, 1}
+		b.lines, b.loose, b.pieces, b.thin, b.largest = b.lines+n, b.loose+n, b.pieces+n, b.thin+n, [2]int{1, 1}
 		return b
 	}
-	for line := range sure.All() {
-		add(line).sure = true
+	for line, n := range g.topology.counts(sure) {
+		add(line, n).sure = true
 	}
 	for line := range lines.Without(sure).All() {
-		b, alerts := add(line), g.alertsOf(line)
+		b, alerts := add(line, 1), g.alertsOf(line)
 		b.e += float64(g.history.strength(line).Value())
 		b.alerts += alerts.last(recent).count()
 		b.windows, b.most = b.windows|alerts.last(lately), max(b.most, alerts.last(lately).count())
@@ -170,8 +168,8 @@ func (g *grouping) countUnheard() {
 		dead.Add(committee.Lines...)
 	}
 	for _, p := range g.parts {
-		for line := range p.Lines.In(dead.Word).All() {
-			g.holder(line).unheard++
+		for line, n := range g.topology.counts(p.Lines.In(dead.Word)) {
+			g.holder(line).unheard += n
 		}
 	}
 }

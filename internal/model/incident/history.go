@@ -1,6 +1,8 @@
 package incident
 
 import (
+	"sort"
+
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -94,18 +96,34 @@ func (h *history) addLate(alerts []wire.Alert, age, ids int) {
 // read makes some alerts the latest.
 func (h *history) read(alerts []wire.Alert, ids int) {
 	h.alerting = reset(h.alerting, ids)
-	for _, alert := range alerts {
-		h.alerting.Add(alert.Line)
-	}
+	markAlerts(h.alerting, alerts, 0)
 	h.latest, h.positions = alerts, h.alerting.Positions()
 }
 
 // markClear adds the decisive ones of the latest alerts to clear.
 func (h *history) markClear(decisive float64) {
-	for _, alert := range h.latest {
-		if float64(alert.E.Value()) >= decisive {
-			h.clear.Add(alert.Line)
+	const strengths = 256
+	least := sort.Search(strengths, func(s int) bool { return float64(wire.Strength(s).Value()) >= decisive })
+	markAlerts(h.clear, h.latest, least)
+}
+
+// markAlerts adds the lines of the alerts that have at least some wire.Strength. They are in order, so it fills a word at a time.
+func markAlerts(lines lineset.Bitmap, alerts []wire.Alert, least int) {
+	var at uint32
+	var word uint64
+	for _, alert := range alerts {
+		if alert.Line/64 != at {
+			if word != 0 {
+				lines[at] |= word
+			}
+			at, word = alert.Line/64, 0
 		}
+		if int(alert.E) >= least {
+			word |= 1 << (alert.Line % 64)
+		}
+	}
+	if word != 0 {
+		lines[at] |= word
 	}
 }
 

@@ -65,28 +65,36 @@ func (t *Tracker) standsWithLent(c *tracked) bool {
 
 // countLent has each place's incident count the lines of rules' pages that it would have taken.
 func (s side) countLent() {
-	ruled := s.ruledParts()
-	if len(ruled) == 0 {
+	if !slices.ContainsFunc(s.cases, func(c *tracked) bool { return c.Ruled }) {
 		return
 	}
-	byPort, byNode := map[site][]part{}, map[site][]part{}
-	for _, p := range ruled {
-		for port, lines := range s.topology.byHolder(p.Lines) {
-			byPort[port] = append(byPort[port], p.with(lines))
-		}
-		for node, lines := range s.topology.byTier(tierNode, p.Lines) {
-			byNode[node] = append(byNode[node], p.with(lines))
+	var places []*tracked
+	lent := map[site][]part{} // It has a key for each of those.
+	for _, c := range s.cases {
+		if s.admits(c) && !c.Scattered && c.Lines > 0 && (c.site.tier == tierPort || c.site.tier == tierNode) {
+			places, lent[c.site] = append(places, c), nil
 		}
 	}
-	for _, c := range s.cases {
-		switch {
-		case !s.admits(c) || c.Scattered || c.Lines == 0:
-		case c.site.tier == tierPort: // It takes whatever fails on it, however much later.
-			if c == s.find(c.site, func(o *tracked) bool { return s.admits(o) && o.Lines > 0 }) {
-				s.makeUpPage(c, byPort[c.site])
+	if len(places) == 0 {
+		return
+	}
+	for _, p := range s.ruledParts() {
+		for _, tier := range []tier{tierPort, tierNode} {
+			wanted := p.Lines.Where(func(line uint32) bool {
+				at := s.topology.from(tier, line)
+				_, has := lent[at]
+				return has && at.tier == tier
+			})
+			for at, lines := range s.topology.byTier(tier, wanted) {
+				lent[at] = append(lent[at], p.with(lines))
 			}
-		case c.site.tier == tierNode:
-			s.makeUpPage(c, c.claim(byNode[c.site]))
+		}
+	}
+	for _, c := range places {
+		if c.site.tier == tierNode {
+			s.makeUpPage(c, c.claim(lent[c.site]))
+		} else if c == s.find(c.site, func(o *tracked) bool { return s.admits(o) && o.Lines > 0 }) {
+			s.makeUpPage(c, lent[c.site]) // A port takes whatever fails on it, however much later.
 		}
 	}
 }

@@ -68,15 +68,21 @@ func (t *Tracker) reopen(c *tracked) {
 	c.note(EventRelapsed)
 }
 
+const fewChanges = 1024
+
 // changes brings every incident up to date, and returns what has changed.
 func (t *Tracker) changes() (changes []Change) {
 	t.reviewMutes()
 	t.reviewTicketMutes()
-	for _, c := range t.everyIncident() {
+	incidents := t.everyIncident()
+	for n, c := range incidents {
 		if !c.State.Live() && c.before == nil {
 			continue
 		}
 		if change, changed := t.finish(c); changed {
+			if len(changes) == fewChanges { // A storm's are tens of megabytes, which must not be copied again and again.
+				changes = slices.Grow(changes, len(incidents)-n)
+			}
 			changes = append(changes, change)
 		}
 		c.pending = pending{}
@@ -283,14 +289,18 @@ func (t *Tracker) advanceRecovery(c *tracked) {
 
 // sample picks the strongest of some lines among the latest alerts.
 func (t *Tracker) sample(lines lineset.Set) (best []Line) {
+	var weakest wire.Strength // of a sample that is full
 	for line := range lines.All() {
-		e, at := float64(t.history.strength(line).Value()), len(best)
+		strength := t.history.strength(line)
+		if len(best) == sampleLines && strength <= weakest {
+			continue
+		}
+		e, at := float64(strength.Value()), len(best)
 		for at > 0 && best[at-1].E < e {
 			at--
 		}
-		if at < sampleLines {
-			best = slices.Insert(best, at, Line{ID: line, Name: t.topology.Name(line), E: e})[:min(len(best)+1, sampleLines)]
-		}
+		best = slices.Insert(best, at, Line{ID: line, Name: t.topology.Name(line), E: e})[:min(len(best)+1, sampleLines)]
+		weakest = t.history.strength(best[len(best)-1].ID)
 	}
 	if len(best) > 0 && best[0].E > 0 { // The others have no evidence in this window.
 		best = slices.DeleteFunc(best, func(l Line) bool { return l.E == 0 })

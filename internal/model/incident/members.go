@@ -80,6 +80,7 @@ func (c *tracked) count(mask lineset.Mask) (n int) {
 
 // move gives some lines to an incident, or to none.
 func (t *Tracker) move(to *tracked, parts ...part) {
+	var joining []Cohort
 	for _, p := range parts {
 		if p.from == to || len(p.Lines) == 0 {
 			continue
@@ -97,7 +98,17 @@ func (t *Tracker) move(to *tracked, parts ...part) {
 		t.reopen(to)
 		t.held.Include(p.Lines)
 		to.silenced = t.silenced.Has(p.Lines.First())
-		to.edit(p.Onset, p.Lines.Union)
+		joining = append(joining, p.Cohort)
+	}
+	// Each edit copies a cohort, and a storm can take in thousands of parts.
+	slices.SortFunc(joining, func(a, b Cohort) int { return cmp.Compare(a.Onset, b.Onset) })
+	for len(joining) > 0 {
+		same := 1
+		for same < len(joining) && joining[same].Onset == joining[0].Onset {
+			same++
+		}
+		to.edit(joining[0].Onset, LinesOf(joining[:same]).Union)
+		joining = joining[same:]
 	}
 }
 

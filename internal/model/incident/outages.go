@@ -43,8 +43,10 @@ func (t *Tracker) struckBySize(c *tracked) int64 {
 				missing--
 				firmIn[port]++
 			}
-			wholePort := steadyIn[port] >= t.policy.PageLines && nearlyAll(steadyIn[port], had().in(port))
-			if missing == 0 || wholePort || port.tier <= tierNode && firmIn[port] == t.policy.PageLines {
+			if missing == 0 || port.tier <= tierNode && firmIn[port] == t.policy.PageLines {
+				return cohort.Onset
+			}
+			if steadyIn[port] >= t.policy.PageLines && nearlyAll(steadyIn[port], had().in(port)) {
 				return cohort.Onset
 			}
 		}

@@ -156,15 +156,18 @@ func (s side) house(c *cluster) {
 	stale := host.Paging() && s.window > host.Settles && !host.widened
 	host.whole, host.Scattered = true, c.scattered
 	s.move(host, c.parts...)
+	var older []part
 	for _, piece := range pieces {
 		if piece == host {
 			continue
 		}
-		if s.move(host, piece.parts(math.MinInt64, all)...); stale && piece.Severity == Critical {
+		older = append(older, piece.parts(math.MinInt64, all)...)
+		if stale && piece.Severity == Critical {
 			host.note(EventSpread) // The piece's page ends, and the host's may have been acknowledged long ago.
 		}
 		s.merge(piece, host)
 	}
+	s.move(host, older...)
 	s.makeUpPage(host, ruled)
 }
 

@@ -117,13 +117,17 @@ func (p *planes) often(block, times int) uint64 {
 	return atLeast[min(times, recent+1)]
 }
 
-// always returns the lines that are marked in every window, in the memory of an earlier answer.
-func (p *planes) always(lines lineset.Bitmap) lineset.Bitmap {
-	lines = append(lines[:0], p.windows[0]...)
-	for _, window := range p.windows[1:] {
-		for at, word := range window[:len(lines)] {
-			lines[at] &= word
+// always returns the lines that are marked in every window. It is given its answer from before the last push, and reuses that.
+func (p *planes) always(before lineset.Bitmap) lineset.Bitmap {
+	newest, oldest := p.windows[0], p.windows[Memory-1]
+	lines := append(before, make(lineset.Bitmap, len(newest)-len(before))...)
+	for at, still := range lines {
+		still &= newest[at]
+		others := newest[at] & oldest[at] &^ still
+		for age := 1; age < Memory && others != 0; age++ {
+			others &= p.word(at, age)
 		}
+		lines[at] = still | others
 	}
 	return lines
 }

@@ -44,10 +44,10 @@ func (g *grouping) hadIn(c *tracked, s site) (had, back int) {
 	if g.had[c] == nil {
 		g.had[c] = new(tally)
 		count := func(lines lineset.Set, ever, now int) {
-			for line := range lines.All() {
+			for line, n := range g.topology.counts(lines) {
 				for at := g.topology.holding(line); at.tier < c.site.tier; at = g.topology.above(at, line) {
 					counted := g.had[c].of(at, line)
-					counted.ever, counted.now = counted.ever+ever, counted.now+now
+					counted.ever, counted.now = counted.ever+n*ever, counted.now+n*now
 				}
 			}
 		}

@@ -83,14 +83,13 @@ func (t *Tracker) settle(c *tracked, to site, line uint32) {
 
 // takeHeirs gives live incidents those of some faulty lines that they had under other ids, before the lines were retired and added again.
 func (s side) takeHeirs(faulty lineset.Set) {
-	faulty = faulty.Where(s.history.bornDown)
 	for _, c := range slices.Clone(s.cases) {
 		if len(faulty) == 0 || !s.owns(c) || !c.State.Live() || c.Scattered {
 			continue
 		}
 		var ids []uint32
 		for retired := range c.ever.In(func(at int) uint64 { return ^s.active.Word(at) }).All() {
-			if id, found := s.topology.Lookup(s.topology.Name(retired)); found && faulty.Has(id) {
+			if id, found := s.topology.Lookup(s.topology.Name(retired)); found && faulty.Has(id) && s.history.bornDown(id) {
 				ids = append(ids, id)
 			}
 		}

@@ -129,13 +129,14 @@ func (s side) joinPorts(lines lineset.Set) lineset.Set {
 func (s side) surge(parts []part) (surge *cluster, rest []part) {
 	rates, total := map[site]*rate{}, rate{}
 	for _, p := range parts {
-		for line := range p.Lines.All() {
+		for line, n := range s.topology.counts(p.Lines) {
 			region := s.topology.from(tierRegion, line)
 			if rates[region] == nil {
 				rates[region] = new(rate)
 			}
-			if rates[region].young++; p.from == nil {
-				rates[region].new++
+			rates[region].young += n
+			if p.from == nil {
+				rates[region].new += n
 			}
 		}
 	}

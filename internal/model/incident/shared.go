@@ -3,6 +3,7 @@ package incident
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
@@ -51,10 +52,14 @@ func (t *Tracker) shared(c *tracked, lines lineset.Set) (best Shared) {
 			}
 		}
 	}
+	labels = slices.DeleteFunc(labels, func(label facts.Label) bool { return 3*counts[label] < 2*sampled })
+	if len(labels) == 0 {
+		return best
+	}
 	neighbours := t.neighbours(c.site, lines.First())
 	for _, label := range labels {
-		if 3*counts[label] < 2*sampled || len(neighbours) == 0 {
-			continue
+		if len(neighbours) == 0 {
+			break
 		}
 		others := t.countLabelled(neighbours, label)
 		s := Shared{label.Name, label.Value, 100 * counts[label] / sampled, percentUp(others, len(neighbours))}
@@ -80,12 +85,22 @@ func percentUp(part, whole int) int { return (100*part + whole - 1) / whole }
 // neighbours returns some lines that are in no incident, from the narrowest site at or above one that has enough.
 // An inventory mostly lists a place's lines together, so it looks for them around the id of a line that is there.
 func (t *Tracker) neighbours(s site, line uint32) (found []uint32) {
-	step := t.topology.size(s)/labelSample | 1
-	first, last := int(line)-min(furthestSteps, int(line)/step)*step, min(t.topology.Len()-1, int(line)+furthestSteps*step)
-	for id := first; id <= last; id += step {
-		if other := uint32(id); t.active.Has(other) && !t.held.Has(other) && t.topology.from(s.tier, other) == s {
+	unseen := t.topology.size(s)
+	step := unseen/labelSample | 1
+	visit := func(id int) {
+		other := uint32(id)
+		if id < 0 || !t.active.Has(other) || t.topology.from(s.tier, other) != s {
+			return
+		}
+		unseen--
+		if !t.held.Has(other) {
 			found = append(found, other)
 		}
+	}
+	visit(int(line))
+	for away := step; away <= furthestSteps*step && unseen > 0; away += step {
+		visit(int(line) - away)
+		visit(int(line) + away)
 	}
 	if len(found) < fewestNeighbours && s != network {
 		return t.neighbours(t.topology.above(s, line), line)

@@ -147,9 +147,9 @@ type census struct {
 func (t wiring) takeCensus(parts []part) *census {
 	c := &census{wiring: t}
 	for _, p := range parts {
-		for line := range p.Lines.All() {
+		for line, n := range t.counts(p.Lines) {
 			d := c.of(t.holding(line), line)
-			d.lines, d.open = d.lines+1, d.open+1
+			d.lines, d.open = d.lines+n, d.open+n
 		}
 	}
 	for _, districts := range c.tiers[:tierNetwork] {

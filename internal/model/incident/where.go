@@ -36,7 +36,7 @@ func (t wiring) worst(within site, lines lineset.Set) (shares []Share) {
 		return nil
 	}
 	var counts tally
-	for line := range lines.All() {
+	for line, n := range t.counts(lines) {
 		s := t.holding(line)
 		if within.tier > tierNode {
 			if node := t.from(tierNode, line); node.tier == tierNode {
@@ -44,7 +44,7 @@ func (t wiring) worst(within site, lines lineset.Set) (shares []Share) {
 			}
 		}
 		if s.tier < within.tier {
-			counts.of(s, line).ever++
+			counts.of(s, line).ever += n
 		}
 	}
 	slices.SortStableFunc(counts.all, func(a, b *counted) int { return cmp.Compare(b.ever, a.ever) })
