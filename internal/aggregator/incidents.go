@@ -17,7 +17,7 @@ func (s *Server) wireIncidents() {
 	policy := incident.DefaultPolicy()
 	policy.PageLines = cmp.Or(s.PageLines, policy.PageLines)
 	runner := &incidents.Runner{
-		Store: s.store, Commit: s.commit, Evidence: s.Evidence, Why: s.why, WhyBlind: s.whyBlind, Holds: incidents.NewHolds(), Yield: s.yield,
+		Store: s.store, Commit: s.commit, CommitAll: s.commitAll, Evidence: s.Evidence, Why: s.why, WhyBlind: s.whyBlind, Holds: incidents.NewHolds(), Yield: s.yield,
 		Reasons: s.allReasons, WhyPlace: s.whyPlace, Repaired: s.repaired, Cause: s.cause, WasOff: s.wasOff, Poll: s.poll,
 		Now: s.Now, Policy: policy, Logger: s.Logger,
 	}

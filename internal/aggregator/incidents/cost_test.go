@@ -89,6 +89,12 @@ func (m *meter) takeOver() {
 			defer func(began time.Time) { m.applying = time.Since(began) }(time.Now())
 			return m.Commit(command)
 		},
+		CommitAll: func(_ context.Context, commands []state.Command) (outcome []byte, err error) {
+			for _, command := range commands {
+				outcome, err = m.Commit(command)
+			}
+			return outcome, err
+		},
 	}}
 	m.pass.errands = &errands{yield: m.pass.yield, running: m.pass.fetches}
 	must.Do(m.pass.resume(m.ctx, m.Head()))

@@ -37,6 +37,8 @@ type Runner struct {
 	Store *state.Store
 	// Commit returns once the Store shows a command, or with its Refusal.
 	Commit func(ctx context.Context, command state.Command) ([]byte, error)
+	// CommitAll commits several in one round trip, and returns the last one's outcome.
+	CommitAll func(ctx context.Context, commands []state.Command) ([]byte, error)
 	// Evidence returns what a line's collectors said in a recent window, if that is known.
 	Evidence func(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error)
 	// Why returns what a majority of them give as the reason, or none. said is their Evidence, or nil for a window just decided.

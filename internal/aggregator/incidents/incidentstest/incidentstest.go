@@ -40,6 +40,12 @@ func NewWithLag(t *testing.T, lag time.Duration) *Cluster {
 	c.Runner = incidents.Runner{
 		Store: c.Store, Now: time.Now, Policy: incident.DefaultPolicy(), Logger: slog.New(slog.DiscardHandler),
 		Commit: func(_ context.Context, command state.Command) ([]byte, error) { return c.Commit(command) },
+		CommitAll: func(ctx context.Context, commands []state.Command) (outcome []byte, err error) {
+			for ; len(commands) > 0 && err == nil; commands = commands[1:] {
+				outcome, err = c.Runner.Commit(ctx, commands[0])
+			}
+			return outcome, err
+		},
 		Evidence: func(_ context.Context, _ int64, line uint32) ([]wire.Testimony, error) {
 			return []wire.Testimony{{Collector: line, Verdict: wire.Outlier}}, nil
 		},
