@@ -71,8 +71,9 @@ func noticeLabels(cluster string, id incident.ID, n state.Notice) labels {
 }
 
 // alert returns a notice as Alertmanager gets it. The end is still to be set if it is to fire.
-func (n *Notifier) alert(s *standing, notice state.Notice) alert {
-	return alert{Labels: noticeLabels(n.Cluster, s.ID, notice), Annotations: s.annotations, StartsAt: notice.From, EndsAt: notice.Until, GeneratorURL: s.link}
+func (n *Notifier) alert(e *entry) alert {
+	link := fmt.Sprintf("%s/#/incident?id=%d", n.Link, e.of.ID)
+	return alert{Labels: e.labels, Annotations: e.of.annotations, StartsAt: e.notice.From, EndsAt: e.notice.Until, GeneratorURL: link}
 }
 
 func annotationsOf(i *incident.Incident) annotations {

@@ -53,6 +53,7 @@ func (n *Notifier) connect(ctx context.Context, confirm func(context.Context) er
 
 func (d *dispatch) start(ctx context.Context, m manager) *receiver {
 	r := &receiver{manager: m, dispatch: d, wake: make(chan struct{}, 1), unnamed: rand.Text()}
+	r.begin("")
 	ctx, r.stop = context.WithCancel(ctx)
 	d.running.Go(func() { r.serve(ctx) })
 	return r
@@ -67,9 +68,8 @@ func (d *dispatch) receivers() []*receiver {
 // offer replaces whatever the receivers have yet to be told. It never blocks.
 func (d *dispatch) offer(b *bulletin) {
 	d.latest.Store(b)
-	known := b.states()
 	d.mu.Lock()
-	maps.DeleteFunc(d.turnedAway, func(l labels, _ bool) bool { return known[l] == "" })
+	keepNotices(d.turnedAway, b)
 	d.mu.Unlock()
 	for _, r := range d.receivers() {
 		signal(r.wake)

@@ -88,10 +88,10 @@ func (l labels) bare() labels {
 }
 
 // recognise gives listed alerts the labels with which they were sent, since a proxy may have added some.
-func (b *bulletin) recognise(shown []shownAlert) {
-	sent := make(map[labels]labels, len(b.entries))
-	for _, e := range b.entries {
-		sent[e.Labels.bare()] = e.Labels
+func recognise(shown []shownAlert, entries []*entry) {
+	sent := make(map[labels]labels, len(entries))
+	for _, e := range entries {
+		sent[e.labels.bare()] = e.labels
 	}
 	for at, a := range shown {
 		if l, known := sent[a.Labels.bare()]; known {

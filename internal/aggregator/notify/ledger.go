@@ -2,7 +2,6 @@ package notify
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -28,11 +27,11 @@ func (l *ledger) read() (standings []*standing, err error) {
 		return nil, err
 	}
 	maps.DeleteFunc(l.standings, func(id incident.ID, s *standing) bool {
-		return !s.State.Live() && now.Sub(s.ClosedAt()) > lifetime && len(l.outbox.Notices[id]) == 0
+		return !s.State.Live() && now.Sub(s.closedAt) > lifetime && len(l.outbox.Notices[id]) == 0
 	})
 	standings = slices.SortedFunc(maps.Values(l.standings), func(a, b *standing) int { return cmp.Compare(a.ID, b.ID) })
 	for n, s := range standings {
-		s.doubt, s.held = doubtOf(&s.Incident, head), held[s.ID]
+		s.doubt, s.held = doubtOf(s, head), held[s.ID]
 		if standings[n], err = l.muteFormer(s, l.outbox); err != nil {
 			return nil, err
 		}
@@ -62,7 +61,7 @@ func (l *ledger) catchUp() error {
 			if err != nil {
 				return err
 			}
-			l.standings[i.ID] = l.standingOf(i, taken)
+			l.standings[i.ID] = standingOf(i, taken)
 		}
 	}
 	return nil
@@ -77,17 +76,10 @@ func (l *ledger) startAfresh() (ids []incident.ID, err error) {
 	ids, err = l.Store.CurrentIDs(l.Now().Add(-lifetime))
 	for id := range l.outbox.Notices {
 		ids = append(ids, id)
-		l.standings[id] = l.standingOf(&incident.Incident{ID: id, State: incident.Resolved}, false) // It may have expired.
+		l.standings[id] = standingOf(&incident.Incident{ID: id, State: incident.Resolved}, false) // It may have expired.
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids), err
-}
-
-// standingOf words an incident's alerts, and then lets go of what only those needed.
-func (n *Notifier) standingOf(i *incident.Incident, taken bool) *standing {
-	s := &standing{Incident: *i, taken: taken, annotations: annotationsOf(i), link: fmt.Sprintf("%s/#/incident?id=%d", n.Link, i.ID)}
-	s.Sample, s.Worst, s.Notes = nil, nil, nil
-	return s
 }
 
 // note takes in a command that has been committed.

@@ -47,7 +47,7 @@ func (t Target) String() string { return t.url.Redacted() }
 func NewTransport() *http.Transport {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: 4 * resend, TLSHandshakeTimeout: requestTimeout, Protocols: new(http.Protocols)}
 	transport.Protocols.SetHTTP1(true)
-	transport.DialContext = dial
+	transport.DialContext, transport.MaxIdleConnsPerHost = dial, postsAtOnce
 	return transport
 }
 
@@ -116,10 +116,8 @@ func (r refusal) Error() string {
 	return fmt.Sprintf("%d %s: %s", r.status, http.StatusText(r.status), r.reason)
 }
 
-// list reads the alerts or silences that carry the cluster's label.
-func (m *manager) list(ctx context.Context, what string, into any) error {
-	return m.call(ctx, Request{Method: http.MethodGet, Path: what, Filter: "cluster=" + strconv.Quote(m.cluster)}, into)
-}
+// ownMatcher selects the alerts or silences that carry the cluster's label.
+func (m *manager) ownMatcher() string { return "cluster=" + strconv.Quote(m.cluster) }
 
 // probe posts no alerts, which shows whether some would be taken.
 func (m *manager) probe(ctx context.Context) error { return m.post(ctx, "alerts", []alert{}) }

@@ -1,12 +1,10 @@
 package notify
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"maps"
 	"net/http"
-	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -130,45 +128,63 @@ func (n *Notifier) version() version {
 
 // send offers all current alerts, and returns how soon to do so again.
 func (l *ledger) send(ctx context.Context, d *dispatch) time.Duration {
-	b, err := l.update(ctx, d)
+	err := l.update(ctx, d)
 	if l.unreadable.Store(err != nil); err != nil {
 		if ctx.Err() == nil {
 			l.Logger.Warn("cannot bring the outbox up to date", "error", err)
 		}
 		return retry
 	}
-	d.offer(b)
 	return resend
 }
 
-// update commits what has changed of the notices, and returns them.
-func (l *ledger) update(ctx context.Context, d *dispatch) (*bulletin, error) {
-	p := planner{cluster: l.Cluster, contact: d.contact(), awaits: len(l.Targets) > 0}
+// update commits what has changed of the notices, and offers them. It does so after each commit, since in a storm the changes keep coming.
+func (l *ledger) update(ctx context.Context, d *dispatch) error {
+	p := planner{cluster: l.Cluster, awaits: len(l.Targets) > 0}
 	p.outageNumber = func(window int64) int64 { return d.outageNumber(ctx, window, lastOutageNumber(l.outbox)) }
-	for {
+	for committed := false; ; committed = true {
 		standings, err := l.read()
 		if err != nil {
-			return nil, err
+			return err
 		}
-		p.head, p.now = l.Store.Head(), l.Now()
+		p.contact, p.head, p.now = d.contact(), l.Store.Head(), l.Now()
 		changes, err := l.changes(standings, &p)
 		if err != nil {
-			return nil, err
-		} else if len(changes) == 0 && l.outbox.Revision > 0 {
-			return l.bulletin(standings), nil
+			return err
+		}
+		atRest := len(changes) == 0 && l.outbox.Revision > 0
+		if atRest || committed {
+			l.unreadable.Store(false)
+			d.offer(l.bulletin(standings, changes))
+		}
+		if atRest {
+			return nil
 		}
 		if err := l.commit(ctx, changes); err != nil {
-			return nil, err
+			return err
 		}
 	}
 }
 
-// noticesAtOnce is how many incidents' notices one command sets. Windows pass between those of a storm.
-const noticesAtOnce = 1024
+const (
+	// noticesAtOnce is how many incidents' notices one command sets. Windows pass between those of a storm.
+	noticesAtOnce = 1024
+	// mostNotices is how many are set before the incidents are read again, for what may be more urgent.
+	mostNotices = 4 * noticesAtOnce
+)
 
+// commit sets the most urgent of some changes: the newest incidents first, and last those whose alerts go on firing as they are.
 func (l *ledger) commit(ctx context.Context, changes map[incident.ID][]state.Notice) error {
-	ids := slices.Sorted(maps.Keys(changes))
-	parts := slices.Collect(slices.Chunk(ids, noticesAtOnce))
+	var ids, minor []incident.ID
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(changes))) {
+		if slices.EqualFunc(l.outbox.Notices[id], changes[id], goesOn) {
+			minor = append(minor, id)
+		} else {
+			ids = append(ids, id)
+		}
+	}
+	ids = append(ids, minor...)
+	parts := slices.Collect(slices.Chunk(ids[:min(len(ids), mostNotices)], noticesAtOnce))
 	if l.outbox.Revision == 0 { // The first command takes over from an older release, as a whole.
 		parts = [][]incident.ID{ids}
 	}
@@ -185,37 +201,27 @@ func (l *ledger) commit(ctx context.Context, changes map[incident.ID][]state.Not
 	return nil
 }
 
+// goesOn reports whether a change to a notice calls for no post.
+func goesOn(before, after state.Notice) bool {
+	return before.State == after.State && before.State != state.NoticeEnding || after.State == state.NoticeEnded
+}
+
 func (l *ledger) changes(standings []*standing, p *planner) (map[incident.ID][]state.Notice, error) {
 	changes := map[incident.ID][]state.Notice{}
 	tracked, err := l.Store.Tracked()
+	var planned []state.Notice
 	for _, s := range standings {
-		before := l.outbox.Notices[s.ID]
+		stored := l.outbox.Notices[s.ID]
+		before := stored
 		if l.outbox.Revision == 0 {
 			before = formerNotices(s, l.Schedule.End(tracked))
 		}
-		if notices := p.plan(s, before); !reflect.DeepEqual(notices, l.outbox.Notices[s.ID]) {
-			changes[s.ID] = notices
+		planned = p.plan(planned[:0], s, before)
+		if !slices.EqualFunc(planned, stored, sameNotice) {
+			changes[s.ID] = append([]state.Notice(nil), planned...)
 		}
 	}
 	return changes, err
-}
-
-func (l *ledger) bulletin(standings []*standing) *bulletin {
-	b, now := &bulletin{entries: make([]entry, 0, len(standings)), heard: map[labels]bool{}}, l.Now()
-	for _, s := range standings {
-		for _, notice := range l.outbox.Notices[s.ID] {
-			e := entry{l.alert(s, notice), notice.State, notice.Witnesses}
-			b.heard[e.Labels] = notice.Heard
-			if s.held && e.state == state.NoticeFiring {
-				e.state = state.NoticeUnconfirmed // It too is neither sent nor ended.
-			}
-			if e.state != state.NoticeEnded || now.Sub(notice.Until) < lifetime {
-				b.entries = append(b.entries, e)
-			}
-		}
-	}
-	slices.SortStableFunc(b.entries, func(a, b entry) int { return cmp.Compare(a.Labels.get().Severity, b.Labels.get().Severity) }) // "critical" sorts first.
-	return b
 }
 
 // taken reports whether a live incident is acknowledged, and has had no news since.

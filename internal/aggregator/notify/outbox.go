@@ -2,11 +2,13 @@ package notify
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // maxWitnesses bounds a notice's list of them. The oldest go first.
@@ -15,27 +17,8 @@ const maxWitnesses = 16
 // longestMute is how long an end waits for one of several routes, which may have left the config.
 const longestMute = 32 * 24 * time.Hour
 
-// standing is what decides an incident's notices.
-type standing struct {
-	incident.Incident
-	taken bool  // it is acknowledged, and has had no news since
-	doubt doubt // if a restore has brought it back
-	held  bool  // its first page waits for its reason
-	// These are for its alerts.
-	annotations annotations
-	link        string
-}
-
-// wants reports whether the incident should have a notice of a severity firing. An outage has only a page.
-func (s *standing) wants(severity incident.Severity) bool {
-	switch {
-	case !s.State.Live() || s.Muted.By != 0:
-		return false
-	case severity == incident.Warning:
-		return s.Kind != incident.Outage
-	}
-	return s.Severity == incident.Critical && !s.taken
-}
+// severities are those of notices, with pages first.
+var severities = [...]incident.Severity{incident.Critical, incident.Warning}
 
 // planner brings notices up to date.
 type planner struct {
@@ -49,11 +32,11 @@ type planner struct {
 	outageNumber func(window int64) int64
 }
 
-// plan returns what an incident's notices should be. It leaves those that it is given alone.
-func (p *planner) plan(s *standing, before []state.Notice) (notices []state.Notice) {
+// plan appends what an incident's notices should be. It leaves those from before alone.
+func (p *planner) plan(notices []state.Notice, s *standing, before []state.Notice) []state.Notice {
 	p.before = before
-	for _, severity := range []incident.Severity{incident.Critical, incident.Warning} {
-		var own []state.Notice
+	for _, severity := range severities {
+		own := make([]state.Notice, 0, 2)
 		for _, n := range before {
 			if n.Severity == severity {
 				own = append(own, p.advance(s, n))
@@ -75,7 +58,7 @@ func (p *planner) plan(s *standing, before []state.Notice) (notices []state.Noti
 }
 
 func (p *planner) advance(s *standing, n state.Notice) state.Notice {
-	l := noticeLabels(p.cluster, s.ID, n)
+	l := s.labelsOf(p.cluster, &n)
 	n = p.witness(s, n, l)
 	away, tried := p.turnedAway[l]
 	unwitnessed := len(n.Witnesses) == 0 && len(p.reports) == 0
@@ -87,7 +70,7 @@ func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 	}
 	// An acknowledgement that came and went between two looks calls for a new page too.
 	over := !s.wants(n.Severity) || n.Severity == incident.Critical && n.Repages != s.Repages || p.refused(s, n)
-	needless := n.Unsent && (s.State != incident.Resolved || s.Acknowledged != nil) // Someone knows, or another page takes its place.
+	needless := n.Unsent && (s.State != incident.Resolved || s.acknowledged) // Someone knows, or another page takes its place.
 	switch {
 	case n.State == state.NoticeEnding && needless:
 		n.State, n.Witnesses = state.NoticeEnded, nil
@@ -166,10 +149,10 @@ func (p *planner) followRoutes(r report, s *standing, n state.Notice, l labels) 
 // awaitingEnd returns the routes that would pass on a notice's end by itself. They must remember it.
 // And they must be owed no other end of its incident: the first to come closes the whole group, in Alertmanager's books.
 func (p *planner) awaitingEnd(r report, s *standing, n state.Notice) uint64 {
-	own := noticeLabels(p.cluster, s.ID, n)
+	own := s.labelsOf(p.cluster, &n)
 	awaiting := r.routes.Remembering(own.byName(), p.now.Sub(n.From))
 	for _, other := range p.before {
-		if l := noticeLabels(p.cluster, s.ID, other); l != own && !other.Until.IsZero() {
+		if l := s.labelsOf(p.cluster, &other); l != own && !other.Until.IsZero() {
 			awaiting &^= r.routes.Shared(own.byName(), l.byName())
 		}
 	}
@@ -192,17 +175,17 @@ func (p *planner) until(s *standing, n state.Notice) time.Time {
 
 // refused reports whether an Alertmanager has no room for a page among the alerts of its name.
 func (p *planner) refused(s *standing, n state.Notice) bool {
-	dropped := func(r report) bool { return len(r.dropped) > 0 && r.dropped[noticeLabels(p.cluster, s.ID, n)] }
+	dropped := func(r report) bool { return len(r.dropped) > 0 && r.dropped[s.labelsOf(p.cluster, &n)] }
 	return n.Severity == incident.Critical && n.Name == names[s.Kind] && slices.ContainsFunc(p.reports, dropped)
 }
 
 func (p *planner) begin(s *standing, severity incident.Severity, earlier []state.Notice) state.Notice {
 	n := state.Notice{
-		Name: names[s.Kind], Severity: severity, Region: s.Scope.Region, Node: s.Scope.Node, Cause: s.Cause, Labels: s.Labels, Number: 1,
+		Name: names[s.Kind], Severity: severity, Region: s.region, Node: s.node, Cause: s.Cause, Labels: s.Labels, Number: 1,
 		State: state.NoticeFiring, From: s.Opened, Repages: s.Repages, Unsent: len(p.reports) == 0, Followed: true,
 	}
 	if s.Kind == incident.Outage {
-		n.Number = p.outageNumber(s.Sampled())
+		n.Number = p.outageNumber(s.sampled)
 	}
 	if len(earlier) > 0 {
 		last := earlier[len(earlier)-1]
@@ -214,4 +197,22 @@ func (p *planner) begin(s *standing, severity incident.Severity, earlier []state
 		}
 	}
 	return n
+}
+
+func sameNotice(a, b state.Notice) bool {
+	type plain struct {
+		name, region, node                string
+		severity                          incident.Severity
+		cause                             wire.Cause
+		state                             state.NoticeState
+		number                            int64
+		repages                           int
+		openAt                            uint64
+		unsent, heard, followed, orphaned bool
+	}
+	of := func(n *state.Notice) plain {
+		return plain{n.Name, n.Region, n.Node, n.Severity, n.Cause, n.State, n.Number, n.Repages, n.OpenAt, n.Unsent, n.Heard, n.Followed, n.Orphaned}
+	}
+	sameTimes := a.From.Equal(b.From) && a.Until.Equal(b.Until)
+	return of(&a) == of(&b) && sameTimes && slices.Equal(a.Witnesses, b.Witnesses) && maps.Equal(a.Labels, b.Labels)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// The leader sends nothing until its plan has stopped changing.
+// The leader ends nothing of an incident until its plan has stopped changing.
 func TestAPlanComesToRestWhateverAlertmanagersReport(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
@@ -21,8 +21,8 @@ func TestAPlanComesToRestWhateverAlertmanagersReport(t *testing.T) {
 	maybe := func() bool { return random.IntN(2) == 0 }
 	for range 5000 {
 		p := planner{head: new(state.Head), now: time.Unix(100, 0), awaits: true}
-		s := &standing{Incident: incident.Incident{ID: 1, Kind: incident.Fault, State: incident.Open, Severity: incident.Critical}}
-		notices := p.plan(s, nil)
+		s := &standing{ID: 1, Kind: incident.Fault, State: incident.Open, Severity: incident.Critical}
+		notices := p.plan(nil, s, nil)
 		page := noticeLabels("", s.ID, notices[0])
 		some := func() map[labels]bool { return map[labels]bool{page: maybe()} }
 		settled := func() map[labels]time.Time {
@@ -46,7 +46,7 @@ func TestAPlanComesToRestWhateverAlertmanagersReport(t *testing.T) {
 func planToRest(t *testing.T, p *planner, s *standing, stored []state.Notice) []state.Notice {
 	t.Helper()
 	for range 10 {
-		planned := p.plan(s, stored)
+		planned := p.plan(nil, s, stored)
 		if reflect.DeepEqual(planned, stored) {
 			return stored
 		}
@@ -57,4 +57,18 @@ func planToRest(t *testing.T, p *planner, s *standing, stored []state.Notice) []
 	}
 	t.Fatalf("%+v keep changing after %+v", stored, p.contact)
 	return nil
+}
+
+func TestNoticesThatDifferInAnyFieldAreNotTheSame(t *testing.T) {
+	others := map[reflect.Kind]any{
+		reflect.String: "x", reflect.Bool: true, reflect.Int: 1, reflect.Int64: 1, reflect.Uint64: 1,
+		reflect.Map: map[string]string{"a": "b"}, reflect.Slice: []string{"a"}, reflect.Struct: time.Unix(1, 0),
+	}
+	for field := range reflect.TypeFor[state.Notice]().Fields() {
+		var changed state.Notice
+		reflect.ValueOf(&changed).Elem().FieldByIndex(field.Index).Set(reflect.ValueOf(others[field.Type.Kind()]).Convert(field.Type))
+		if sameNotice(changed, state.Notice{}) || !sameNotice(changed, changed) {
+			t.Errorf("%s is not compared", field.Name)
+		}
+	}
 }

@@ -46,7 +46,7 @@ func (r *receiver) raise(ctx context.Context, b *bulletin) (next time.Duration, 
 	if err != nil {
 		return 0, err
 	}
-	shown, listErr := r.shown(ctx)
+	shown, listErr := r.shown(ctx, watchdogAlerts)
 	r.note(ctx, "listing alerts", listErr)
 	for _, earlier := range r.raised.of(r.url) {
 		was := earlier

@@ -3,7 +3,6 @@ package notify
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -15,8 +14,7 @@ import (
 )
 
 const (
-	batchSize = 256
-	retry     = time.Second
+	retry = time.Second
 	// notifyTime is how long an alert fires before Alertmanager counts as having told its receiver. It is over the manual's group_interval.
 	notifyTime = 15 * time.Second
 	// settleTime is how long Alertmanager must run on after an end. It allows for a receiver that is slow.
@@ -27,25 +25,10 @@ const (
 	steadyAnswers = 12
 )
 
-// bulletin is all that an Alertmanager should know, with the pages first.
-type bulletin struct {
-	entries []entry
-	heard   map[labels]bool // the notices that a receiver may have open
-	// raised is a watchdog's alert, and is nil in a leader's bulletin.
-	raised *alert
-}
-
-// entry is a notice, with its alert.
-type entry struct {
-	alert
-	state     state.NoticeState
-	witnesses []string
-}
-
 // report is what a receiver knows of the present run of its Alertmanager.
 type report struct {
 	run      string
-	taken    map[labels]bool      // just sent, and not yet ending then
+	taken    map[labels]bool      // sent, and not yet ending then
 	notified map[labels]bool      // fired for notifyTime
 	outlived map[labels]time.Time // the ends that have settled, with the time in each
 	dropped  map[labels]bool      // taken, and then not listed
@@ -89,6 +72,13 @@ type receiver struct {
 	offset   int    // of its start, from UTC
 	routes   *routes.Tree
 	migrated bool
+	told     map[labels]told
+	dropped  map[labels]bool // as in its report
+
+	round uint32 // counts the calls of deliver
+	turns turns
+	// behind says that the last round has left alerts to fire, so none is repeated.
+	behind bool
 	// looked is the last bulletin whose pages have been sent, or are being.
 	looked *bulletin
 }
@@ -141,23 +131,20 @@ func (r *receiver) publish(now *report) {
 	}
 }
 
-// deliver sends a leader's bulletin, and returns how soon to do so again. It fails only if alerts were not taken.
+// deliver is one round of sending a leader's bulletin, and returns how soon the next is due. It fails only if alerts were not taken.
 func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration, err error) {
-	live := r.firing(b.in(state.NoticeFiring))
-	if len(live) > batchSize {
-		r.putNewPagesFirst(live)
+	r.round++
+	var chosen lots
+	if !r.behind {
+		chosen = r.turns.repeat(new(r.census(b)))
 	}
-	r.looked = b
-	if err = r.send(ctx, live); len(live) == 0 { // First, so that a page waits for nothing.
-		err = r.probe(ctx)
-	}
-	if err != nil && !invalid(err) {
+	if r.behind, err = r.fire(ctx, &chosen); err != nil && !invalid(err) { // First, so that a page waits for nothing.
+		r.behind = false
 		return 0, err
 	}
 	run := r.identify(ctx)
 	if run != r.run {
-		r.run, r.fired, r.ended, r.migrated = run, map[labels]time.Time{}, map[labels]sentEnd{}, false
-		r.reach = map[labels]reach{}
+		r.begin(run)
 		r.publish(&report{run: run})
 		return retry / 10, err // The alerts may have gone to the run before.
 	}
@@ -165,46 +152,92 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	if last := r.report.Load(); last != nil {
 		early = *last
 	}
-	early.taken = labelsOf(live)
+	early.taken = r.taken(r.looked)
 	r.publish(&early) // At once, so that an acknowledgement that follows the page closely finds a witness.
 	if !r.migrated {
-		lifted, failure := r.liftFormerSilences(ctx)
-		if r.note(ctx, "lifting an older release's silences", failure); lifted {
-			clear(r.fired)
-			clear(r.ended)
-		}
-		r.migrated = failure == nil
+		r.migrate(ctx)
 	}
-	if len(live) > batchSize { // So long a list is slow to come.
-		if err := r.letPagesOvertake(ctx); err != nil && !invalid(err) {
-			return 0, err
-		}
-	}
-	shown, listErr := r.shown(ctx)
-	r.note(ctx, "listing alerts", listErr)
-	r.latest.Load().recognise(shown)
-	strays := r.strays(shown)
-	b = r.latest.Load() // It may have newer ends.
-	again, ends := r.endings(b, shown, listErr == nil)
-	if failure := r.send(ctx, slices.Concat(again, ends, strays)); failure != nil && !invalid(failure) {
-		return 0, failure
-	} else if err == nil {
-		err = failure
-	}
-	r.remember(b, slices.Concat(live, again), ends)
-	r.noteReach(b, shown)
-	r.watchFailures(ctx, b)
 
-	now := &report{run: run, taken: early.taken, reach: maps.Clone(r.reach), routes: r.routes}
+	if r.behind { // A storm may have begun since they were chosen.
+		chosen = lots{}
+	}
+	c := r.census(r.latest.Load())
+	left := r.turns.check(&c, &chosen, &c.ends) || r.behind || r.turns.check(&c, &chosen, &c.news)
+	if !chosen.none() {
+		if failure := r.check(ctx, &chosen, c.size(&chosen)); failure != nil && !invalid(failure) {
+			return 0, failure
+		} else if err == nil {
+			err = failure
+		}
+	}
+	b = r.latest.Load()
+	r.forget(b)
+	r.watchFailures(ctx, b)
+	r.noteDropped(ctx, len(r.dropped))
+
+	now := &report{run: run, taken: early.taken, reach: maps.Clone(r.reach), routes: r.routes, dropped: maps.Clone(r.dropped)}
 	var toNotify, toSettle time.Duration
 	now.notified, toNotify = older(r.fired, notifyTime)
 	now.outlived, toSettle = r.settled()
-	if listErr == nil && err == nil && run != r.unnamed {
-		now.dropped = r.dropped(ctx, live, shown)
-	}
-	r.noteDropped(ctx, len(now.dropped))
 	r.publish(now)
+	if left {
+		return 0, err
+	}
 	return min(toNotify, toSettle), err
+}
+
+// begin forgets what earlier runs were told.
+func (r *receiver) begin(run string) {
+	r.run, r.migrated = run, false
+	r.told, r.fired, r.ended = map[labels]told{}, map[labels]time.Time{}, map[labels]sentEnd{}
+	r.reach, r.dropped = map[labels]reach{}, map[labels]bool{}
+}
+
+func (r *receiver) migrate(ctx context.Context) {
+	lifted, err := r.liftFormerSilences(ctx)
+	if r.note(ctx, "lifting an older release's silences", err); lifted {
+		clear(r.fired)
+		clear(r.ended)
+	}
+	r.migrated = err == nil
+}
+
+// check lists the alerts of some lots, which have about so many, and then sends their ends.
+func (r *receiver) check(ctx context.Context, chosen *lots, alerts int) error {
+	if alerts > batchSize { // So long a list is slow to come.
+		if err := r.letPagesOvertake(ctx); err != nil && !invalid(err) {
+			return err
+		}
+	}
+	shown, listErr := r.shownIn(ctx, chosen)
+	r.note(ctx, "listing alerts", listErr)
+	b := r.latest.Load() // It may have newer ends. And another path may have delivered it already.
+	entries := b.in(chosen)
+	recognise(shown, entries)
+	r.findDropped(ctx, entries, shown, listErr == nil)
+	strays, running := r.strays(b, shown), r.running()
+	again, ends := r.endings(entries, shown, running, listErr == nil)
+	err := r.send(ctx, slices.Concat(again, ends, strays))
+	if err != nil && !invalid(err) {
+		return err
+	}
+	for _, a := range again {
+		r.noteFired(a.Labels)
+	}
+	for _, a := range ends {
+		delete(r.fired, a.Labels)
+		r.ended[a.Labels] = r.newEnd(a)
+	}
+	for _, a := range shown {
+		r.reach[a.Labels] = r.reachOf(a)
+	}
+	for _, e := range entries {
+		if t := r.told[e.labels]; t.canCheck(e) && !t.unchecked { // A page may have overtaken the ends, after the list.
+			t.stage = stageOf(e, running)
+			r.told[e.labels] = t
+		}
+	}
+	return err
 }
 
 // identify names the present run of Alertmanager. Its start is only compared with itself, so its clock may be wrong.
@@ -239,74 +272,62 @@ func (r *receiver) identify(ctx context.Context) string {
 	return status.Uptime
 }
 
-func (b *bulletin) in(s state.NoticeState) (alerts []alert) {
+// running returns the runs that can be reached.
+func (r *receiver) running() []report { return append(r.reports(), report{run: r.run}) }
+
+// taken returns the firing alerts that this run has had.
+func (r *receiver) taken(b *bulletin) map[labels]bool {
+	taken := make(map[labels]bool, len(r.fired))
 	for _, e := range b.entries {
-		if e.state == s {
-			alerts = append(alerts, e.alert)
+		if t := r.told[e.labels]; t.annotations != nil && (e.state == state.NoticeFiring || t.round == r.round) {
+			taken[e.labels] = true
 		}
 	}
-	return alerts
-}
-
-func (r *receiver) firing(alerts []alert) []alert {
-	for at := range alerts {
-		alerts[at].EndsAt = r.Now().Add(forever)
-	}
-	return alerts
+	return taken
 }
 
 // endings returns the alerts that are over. Those that have no witness fire again, and the rest end.
 // An end is sent once to each run, since it keeps its group alive, and the group's next page would wait for its turn.
 // A new leader knows which runs have outlived an end. Those get it again only if they may have the alert firing.
-func (r *receiver) endings(b *bulletin, shown []shownAlert, listed bool) (again, ends []alert) {
-	firing := make(map[labels]bool, len(shown))
-	for _, a := range shown {
-		firing[a.Labels] = true
-	}
-	running := append(r.reports(), report{run: r.run})
-	for _, e := range b.entries {
-		switch sent := r.ended[e.Labels].endsAt.Equal(e.EndsAt); {
-		case e.state == state.NoticeEnding && len(e.witnesses) == 0:
-			again = append(again, e.alert)
-		case e.state == state.NoticeEnding && !witnessed(e.witnesses, running): // The leader is about to strike them out.
-		case e.state == state.NoticeEnded && slices.Contains(e.witnesses, r.run) && listed && !firing[e.Labels]:
-		case !sent && !e.EndsAt.IsZero():
-			ends = append(ends, e.alert)
+func (r *receiver) endings(entries []*entry, shown []shownAlert, running []report, listed bool) (_, ends []alert) {
+	firing := labelsOf(shown)
+	var again []*entry
+	for _, e := range entries {
+		witnesses, until := e.notice.Witnesses, e.notice.Until
+		switch sent := r.ended[e.labels].endsAt.Equal(until); {
+		case e.state == state.NoticeFiring, e.state == state.NoticeUnconfirmed:
+		case e.state == state.NoticeEnding && len(witnesses) == 0:
+			again = append(again, e)
+		case e.state == state.NoticeEnding && !witnessed(witnesses, running): // The leader is about to strike them out.
+		case e.state == state.NoticeEnded && slices.Contains(witnesses, r.run) && listed && !firing[e.labels]:
+		case !sent && !until.IsZero():
+			ends = append(ends, r.alert(e))
 		}
 	}
 	return r.firing(again), ends
 }
 
-func (r *receiver) remember(b *bulletin, fired, ended []alert) {
-	for _, a := range fired {
-		delete(r.ended, a.Labels)
-		if r.fired[a.Labels].IsZero() {
-			r.fired[a.Labels] = time.Now()
-		}
+func (r *receiver) noteFired(l labels) {
+	delete(r.ended, l)
+	if r.fired[l].IsZero() {
+		r.fired[l] = time.Now()
 	}
-	for _, a := range ended {
-		delete(r.fired, a.Labels)
-		r.ended[a.Labels] = r.newEnd(a)
-	}
-	known := b.states()
-	maps.DeleteFunc(r.fired, func(l labels, _ time.Time) bool { return known[l] == "" })
-	maps.DeleteFunc(r.ended, func(l labels, _ sentEnd) bool { return known[l] == "" })
 }
 
-func (b *bulletin) states() map[labels]state.NoticeState {
-	states := make(map[labels]state.NoticeState, len(b.entries))
-	for _, e := range b.entries {
-		states[e.Labels] = e.state
-	}
-	return states
-}
-
-func labelsOf(alerts []alert) map[labels]bool {
-	set := make(map[labels]bool, len(alerts))
-	for _, a := range alerts {
-		set[a.Labels] = true
-	}
-	return set
+// forget lets go of the alerts that are no notices. The time for which one has fired starts afresh while its end would be lost.
+func (r *receiver) forget(b *bulletin) {
+	keepNotices(r.told, b)
+	keepNotices(r.ended, b)
+	keepNotices(r.reach, b)
+	maps.DeleteFunc(r.dropped, func(l labels, _ bool) bool {
+		e := b.find(l)
+		return e == nil || e.notice.State != state.NoticeFiring
+	})
+	maps.DeleteFunc(r.fired, func(l labels, _ time.Time) bool {
+		e := b.find(l)
+		reach, listed := r.reach[l]
+		return e == nil || listed && !reach.ends && e.notice.Heard
+	})
 }
 
 // older returns the alerts whose times are of some age, and how soon the next will be.
@@ -320,39 +341,6 @@ func older(times map[labels]time.Time, age time.Duration) (old map[labels]bool, 
 		}
 	}
 	return old, next
-}
-
-// invalid reports whether Alertmanager may have refused only some alerts of a batch, and taken the rest.
-func invalid(err error) bool {
-	refused, _ := errors.AsType[refusal](err)
-	return refused.status == http.StatusBadRequest
-}
-
-// send goes on after a batch that was invalid, so that one bad alert holds up no other.
-func (r *receiver) send(ctx context.Context, alerts []alert) (failure error) {
-	for batch := range slices.Chunk(alerts, batchSize) {
-		err := r.sendBatch(ctx, batch)
-		if err == nil && len(alerts) > batchSize {
-			err = r.letPagesOvertake(ctx)
-		}
-		if invalid(err) {
-			failure = err
-		} else if err != nil {
-			return err
-		}
-	}
-	return failure
-}
-
-func (r *receiver) sendBatch(ctx context.Context, batch []alert) error {
-	if r.confirm != nil {
-		if err := r.confirm(ctx); err != nil {
-			return err
-		}
-	}
-	err := r.post(ctx, "alerts", batch)
-	r.noteAttempt(batch, err)
-	return err
 }
 
 // signal wakes whoever waits on a channel with room for one value. It never blocks.

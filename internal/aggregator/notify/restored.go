@@ -40,12 +40,12 @@ func confirming(head *state.Head, window int64) bool {
 }
 
 // doubtOf goes by what the tracker has confirmed.
-func doubtOf(i *incident.Incident, head *state.Head) doubt {
+func doubtOf(i *standing, head *state.Head) doubt {
 	lost, lastOpen := lastLost(head), head.Last
 	if i.State == incident.Recovering {
 		lastOpen = i.Since
 	}
-	news := i.Sampled() > lost || i.Escalated.After(head.Schedule.End(lost))
+	news := i.sampled > lost || i.Escalated.After(head.Schedule.End(lost))
 	switch {
 	case !i.State.Live() || !confirming(head, lastOpen) || news || i.Confirmed.Page > lost:
 		return doubtsNone

@@ -27,7 +27,7 @@ func (d *dispatch) outageNumber(ctx context.Context, window, after int64) int64 
 	lists := make([][]shownAlert, len(receivers))
 	var asking sync.WaitGroup
 	for at, r := range receivers {
-		asking.Go(func() { lists[at], _ = r.shown(ctx) }) // Its receiver logs any trouble.
+		asking.Go(func() { lists[at], _ = r.shown(ctx, watchdogAlerts) }) // Its receiver logs any trouble.
 	}
 	asking.Wait()
 	var raised []int64

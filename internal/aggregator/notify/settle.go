@@ -39,8 +39,8 @@ func (r *receiver) newEnd(a alert) sentEnd {
 func (r *receiver) watchFailures(ctx context.Context, b *bulletin) {
 	var waiting []labels
 	for _, e := range b.entries {
-		if _, sent := r.ended[e.Labels]; sent && e.state == state.NoticeEnding {
-			waiting = append(waiting, e.Labels)
+		if _, sent := r.ended[e.labels]; sent && e.state == state.NoticeEnding {
+			waiting = append(waiting, e.labels)
 		}
 	}
 	if len(waiting) == 0 {

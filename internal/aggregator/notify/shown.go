@@ -3,7 +3,7 @@ package notify
 import (
 	"context"
 	"fmt"
-	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -31,26 +31,46 @@ func (a shownAlert) fromLeader() bool {
 	return slices.Contains([]string{faultName, blindName, powerName, degradedName, outageName}, name)
 }
 
-// shown returns the cluster's alerts that fire.
-func (m *manager) shown(ctx context.Context) (alerts []shownAlert, err error) {
-	err = m.list(ctx, "alerts", &alerts)
+// shown returns those of the cluster's firing alerts that a matcher selects.
+func (m *manager) shown(ctx context.Context, matcher string) (alerts []shownAlert, err error) {
+	err = m.call(ctx, Request{Method: http.MethodGet, Path: "alerts", Filter: matcher}, &alerts)
 	return slices.DeleteFunc(alerts, func(a shownAlert) bool { return a.Labels.get().Cluster != m.cluster }), err
+}
+
+// watchdogAlerts selects those that any aggregator may raise, and leaves out a storm's.
+const watchdogAlerts = `alertname=~"` + outageName + "|" + stuckName + "|" + diskName + `"`
+
+func (m *manager) shownIn(ctx context.Context, chosen *lots) ([]shownAlert, error) {
+	if chosen.all() {
+		return m.shown(ctx, m.ownMatcher())
+	}
+	alerts, err := m.shown(ctx, chosen.matcher())
+	return slices.DeleteFunc(alerts, func(a shownAlert) bool { return !chosen.has(a.Labels) }), err
+}
+
+func labelsOf(alerts []shownAlert) map[labels]bool {
+	set := make(map[labels]bool, len(alerts))
+	for _, a := range alerts {
+		set[a.Labels] = true
+	}
+	return set
 }
 
 // strays returns an end for each alert that should not be firing, such as one that a restore has lost, once that end would be passed on.
 // One that has arrived after its end is marked to have that sent again.
-func (r *receiver) strays(shown []shownAlert) (ends []alert) {
-	states := r.latest.Load().states() // Another path may have delivered a newer bulletin than this one has.
-	unconfirmed := map[string]bool{}   // The fault of such an incident may last, so its pages from after the backup must not end yet.
-	for l, is := range states {
-		unconfirmed[l.get().Incident] = unconfirmed[l.get().Incident] || is == state.NoticeUnconfirmed && l.get().Incident != ""
+func (r *receiver) strays(b *bulletin, shown []shownAlert) (ends []alert) {
+	unconfirmed := map[string]bool{} // The fault of such an incident may last, so its pages from after the backup must not end yet.
+	for _, e := range b.entries {
+		if e.state == state.NoticeUnconfirmed && e.labels.get().Incident != "" {
+			unconfirmed[e.labels.get().Incident] = true
+		}
 	}
 	for _, a := range shown {
 		if !a.fromLeader() {
 			continue
 		}
 		delete(r.ended, a.Labels)
-		if states[a.Labels] == "" && !unconfirmed[a.Labels.get().Incident] && r.reachOf(a).ends {
+		if b.find(a.Labels) == nil && !unconfirmed[a.Labels.get().Incident] && r.reachOf(a).ends {
 			a.EndsAt = slices.MaxFunc([]time.Time{a.StartsAt, a.UpdatedAt}, time.Time.Compare)
 			ends = append(ends, a.alert)
 		}
@@ -70,29 +90,31 @@ func (r *receiver) reachOf(a shownAlert) reach {
 	return reach{rings: !suppressed && !muted, ends: !suppressed && !muted && !mutedSoon}
 }
 
-// noteReach remembers that of each alert. The time for which one has fired starts afresh while its end would be lost.
-func (r *receiver) noteReach(b *bulletin, shown []shownAlert) {
-	for _, a := range shown {
-		r.reach[a.Labels] = r.reachOf(a)
+// findDropped notes which of some alerts Alertmanager has just taken, and does not list. It does that at its limit for their name.
+func (r *receiver) findDropped(ctx context.Context, entries []*entry, shown []shownAlert, listed bool) {
+	firing := labelsOf(shown)
+	var missing []labels
+	for _, e := range entries {
+		t := r.told[e.labels]
+		if t.unchecked || firing[e.labels] {
+			delete(r.dropped, e.labels)
+		}
+		if !t.unchecked {
+			continue
+		}
+		if e.state == state.NoticeFiring && !firing[e.labels] {
+			missing = append(missing, e.labels)
+		}
+		t.unchecked = false
+		r.told[e.labels] = t
 	}
-	known := b.states()
-	maps.DeleteFunc(r.reach, func(l labels, _ reach) bool { return known[l] == "" })
-	maps.DeleteFunc(r.fired, func(l labels, _ time.Time) bool {
-		reach, listed := r.reach[l]
-		return listed && !reach.ends && b.heard[l]
-	})
-}
-
-// dropped returns the alerts that Alertmanager has just taken, and does not list. It does that at its limit for their name.
-func (r *receiver) dropped(ctx context.Context, sent []alert, shown []shownAlert) map[labels]bool {
-	dropped := labelsOf(sent)
-	for _, a := range shown {
-		delete(dropped, a.Labels)
+	certain := listed && r.run != r.unnamed
+	if len(missing) == 0 || !certain || r.identify(ctx) != r.run {
+		return
 	}
-	if len(dropped) > 0 && r.identify(ctx) != r.run {
-		return nil
+	for _, l := range missing {
+		r.dropped[l] = true
 	}
-	return dropped
 }
 
 const keeping = "keeping alerts"

@@ -19,7 +19,7 @@ const lastPage = 6 * time.Minute
 // They have no witness, so one that is over fires before it ends.
 func formerNotices(i *standing, stopped time.Time) []state.Notice {
 	n := state.Notice{
-		Name: names[i.Kind], Severity: i.Severity, Region: i.Origin.Region, Number: int64(i.Repages) + 1,
+		Name: names[i.Kind], Severity: i.Severity, Region: i.firstRegion, Number: int64(i.Repages) + 1,
 		State: state.NoticeFiring, From: i.Opened, Repages: i.Repages,
 	}
 	switch {
@@ -28,7 +28,7 @@ func formerNotices(i *standing, stopped time.Time) []state.Notice {
 	case i.Muted.By != 0:
 		n.State, n.Until = state.NoticeEnded, slices.MaxFunc([]time.Time{i.Muted.Since, i.Opened}, time.Time.Compare)
 	case i.State.Live():
-	case i.Acknowledged != nil && stopped.Sub(i.Ended) < lastPage:
+	case i.acknowledged && stopped.Sub(i.Ended) < lastPage:
 		n.State, n.Until = state.NoticeEnding, i.Ended
 	default:
 		n.State, n.Until = state.NoticeEnded, i.Ended
@@ -58,7 +58,7 @@ func (n *Notifier) muteFormer(s *standing, outbox state.Outbox) (*standing, erro
 // with that page. To wait for a witness would send the end by itself, and ring for the new page once more.
 func (p *planner) succeeded(r report, s *standing, n state.Notice) bool {
 	return !n.Followed && !n.Orphaned && len(n.Witnesses) == 0 && n.State == state.NoticeEnding && slices.ContainsFunc(p.before, func(next state.Notice) bool {
-		return next.Severity == n.Severity && next.Name == n.Name && next.Number > n.Number && r.taken[noticeLabels(p.cluster, s.ID, next)]
+		return next.Severity == n.Severity && next.Name == n.Name && next.Number > n.Number && r.taken[s.labelsOf(p.cluster, &next)]
 	})
 }
 
@@ -70,7 +70,7 @@ func (m *manager) liftFormerSilences(ctx context.Context) (lifted bool, err erro
 		Matchers      []matcher
 		Status        struct{ State string }
 	}
-	err = m.list(ctx, "silences", &silences)
+	err = m.call(ctx, Request{Method: http.MethodGet, Path: "silences", Filter: m.ownMatcher()}, &silences)
 	for _, s := range silences {
 		if s.CreatedBy == "quorvet" && s.Status.State != "expired" && slices.Contains(s.Matchers, matcher{"cluster", m.cluster}) {
 			failed := m.call(ctx, Request{Method: http.MethodDelete, Path: "silence/" + s.ID}, nil)

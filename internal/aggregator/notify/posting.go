@@ -1,0 +1,166 @@
+package notify
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+// Alertmanager takes seconds for the alerts of a storm. They go in waves, and each wave has what is most urgent by then.
+
+const (
+	batchSize = 256
+	// postsAtOnce keeps Alertmanager busy while posts and their answers are on their way.
+	postsAtOnce = 4
+	waveSize    = postsAtOnce * batchSize
+	// mostWaves is how many a round sends before it sees to the ends.
+	mostWaves = 8
+)
+
+// told is what the present run of Alertmanager has had of a notice.
+type told struct {
+	annotations annotations // as they last fired, or nil
+	round       uint32      // in which that was
+	unchecked   bool        // it has been taken since it was last listed, so the next list must have it
+	stage       stage       // when its lot was last looked at
+}
+
+// canCheck is false for a notice that is held back, or has yet to fire.
+func (t told) canCheck(e *entry) bool {
+	return e.state != state.NoticeUnconfirmed && (e.state != state.NoticeFiring || t.annotations != nil)
+}
+
+// toFire returns the firing alerts that this run lacks: pages before tickets, and the newest first. Those that have new
+// annotations follow, and those of some lots that are to be repeated.
+func (r *receiver) toFire(b *bulletin, repeat *lots) (due []*entry) {
+	var pages, tickets []*entry
+	for at := range b.entries {
+		e := &b.entries[at]
+		switch t := r.told[e.labels]; {
+		case e.state != state.NoticeFiring:
+		case t.annotations == nil && e.isPage():
+			pages = append(pages, e)
+		case t.annotations == nil:
+			tickets = append(tickets, e)
+		case !bytes.Equal(t.annotations, e.of.annotations), t.round != r.round && repeat.has(e.labels):
+			due = append(due, e)
+		}
+	}
+	if len(pages)+len(tickets)+len(due) > batchSize {
+		slices.Reverse(pages)
+		slices.Reverse(tickets)
+	}
+	return slices.Concat(pages, tickets, due)
+}
+
+// fire sends what toFire gives, and reports whether some is left for the next round. If there is nothing, it tests the path.
+func (r *receiver) fire(ctx context.Context, repeat *lots) (left bool, failure error) {
+	r.looked = r.latest.Load()
+	due := r.toFire(r.looked, repeat)
+	if len(due) == 0 {
+		return false, r.probe(ctx)
+	}
+	for waves := 0; len(due) > 0 && waves < mostWaves; waves++ {
+		wave := due[:min(len(due), waveSize)]
+		if err := r.fireWave(ctx, wave); invalid(err) {
+			failure = err
+		} else if err != nil {
+			return true, err
+		}
+		due = due[len(wave):]
+		if latest := r.latest.Load(); latest != r.looked {
+			r.looked, due = latest, r.toFire(latest, repeat)
+		}
+	}
+	return len(due) > 0, failure
+}
+
+func (r *receiver) fireWave(ctx context.Context, wave []*entry) error {
+	err := r.sendWave(ctx, r.firing(wave))
+	if err != nil && !invalid(err) {
+		return err
+	}
+	for _, e := range wave {
+		t := r.told[e.labels]
+		t.annotations, t.round, t.unchecked = e.of.annotations, r.round, err == nil
+		r.told[e.labels] = t
+		r.noteFired(e.labels)
+	}
+	return err
+}
+
+// letPagesOvertake sends a wave of the pages that have begun since the receiver last looked.
+func (r *receiver) letPagesOvertake(ctx context.Context) error {
+	latest := r.latest.Load()
+	if latest == r.looked {
+		return nil
+	}
+	r.looked = latest
+	pages := slices.DeleteFunc(r.toFire(latest, new(lots)), func(e *entry) bool { return !e.isPage() || r.told[e.labels].annotations != nil })
+	if len(pages) == 0 {
+		return nil
+	}
+	return r.fireWave(ctx, pages[:min(len(pages), waveSize)])
+}
+
+// firing returns the alerts of some notices, with no end.
+func (r *receiver) firing(entries []*entry) []alert {
+	alerts, never := make([]alert, len(entries)), r.Now().Add(forever)
+	for at, e := range entries {
+		alerts[at] = r.alert(e)
+		alerts[at].EndsAt = never
+	}
+	return alerts
+}
+
+// send goes on after a batch that was invalid, so that one bad alert holds up no other.
+func (r *receiver) send(ctx context.Context, alerts []alert) (failure error) {
+	for wave := range slices.Chunk(alerts, waveSize) {
+		err := r.sendWave(ctx, wave)
+		if err == nil && len(alerts) > waveSize {
+			err = r.letPagesOvertake(ctx)
+		}
+		if invalid(err) {
+			failure = err
+		} else if err != nil {
+			return err
+		}
+	}
+	return failure
+}
+
+// sendWave posts its batches side by side. Its error is invalid only if no batch has failed in a worse way.
+func (r *receiver) sendWave(ctx context.Context, wave []alert) (failure error) {
+	if r.confirm != nil {
+		if err := r.confirm(ctx); err != nil {
+			return err
+		}
+	}
+	batches := slices.Collect(slices.Chunk(wave, batchSize))
+	failures := make([]error, len(batches))
+	var posting sync.WaitGroup
+	for at, batch := range batches {
+		posting.Go(func() {
+			failures[at] = r.post(ctx, "alerts", batch)
+			r.noteAttempt(batch, failures[at])
+		})
+	}
+	posting.Wait()
+	for _, err := range failures {
+		if err != nil && (failure == nil || invalid(failure)) {
+			failure = err
+		}
+	}
+	return failure
+}
+
+// invalid reports whether Alertmanager may have refused only some alerts of a batch, and taken the rest.
+func invalid(err error) bool {
+	refused, _ := errors.AsType[refusal](err)
+	return refused.status == http.StatusBadRequest
+}
