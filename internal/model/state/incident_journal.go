@@ -60,15 +60,17 @@ func (s *Store) IncidentsSavedAfter(mark IncidentMark) (ids []incident.ID, next 
 
 // CurrentIDs returns the ids of what Current would.
 func (s *Store) CurrentIDs(since time.Time) ([]incident.ID, error) {
-	return view(s, func(r raftlog.Reader) (ids []incident.ID, _ error) {
-		add := func(id uint64, _ []byte) (bool, error) {
-			ids = append(ids, incident.ID(id))
-			return true, nil
-		}
-		err := errors.Join(tableLive.scan(r, 0, math.MaxUint64, false, add), tableEnded.scan(r, milliseconds(since), math.MaxUint64, false, add))
-		slices.Sort(ids)
-		return ids, err
-	})
+	return view(s, func(r raftlog.Reader) ([]incident.ID, error) { return currentIDs(r, since) })
+}
+
+func currentIDs(r raftlog.Reader, since time.Time) (ids []incident.ID, _ error) {
+	add := func(id uint64, _ []byte) (bool, error) {
+		ids = append(ids, incident.ID(id))
+		return true, nil
+	}
+	err := errors.Join(tableLive.scan(r, 0, math.MaxUint64, false, add), tableEnded.scan(r, milliseconds(since), math.MaxUint64, false, add))
+	slices.Sort(ids)
+	return ids, err
 }
 
 // IncidentsByID returns those of some incidents that exist, in one read. It leaves out their SilencedBy.

@@ -38,16 +38,17 @@ func readCohorts(r raftlog.Reader, id incident.ID, lines lineset.Set, latest boo
 	if len(lines) == 0 {
 		return nil, nil
 	}
-	wanted, missing := lines.Bitmap(), lines.Len()
+	missing := lines.Len()
+	wanted, take := shrinking(lines)
 	err = tableOnsets.scan(r, uint64(id), uint64(id)+1, latest, func(onset uint64, row []byte) (bool, error) {
 		joined, err := decodeSet(row)
-		if joined = joined.In(wanted.Word); len(joined) > 0 {
-			wanted.Exclude(joined)
+		if joined = joined.In(wanted); len(joined) > 0 {
+			take(joined)
 			cohorts, missing = append(cohorts, incident.Cohort{Onset: int64(onset), Lines: joined}), missing-joined.Len()
 		}
 		return missing > 0, err
 	})
-	if rest := lines.In(wanted.Word); len(rest) > 0 {
+	if rest := lines.In(wanted); len(rest) > 0 {
 		if at := slices.IndexFunc(cohorts, func(c incident.Cohort) bool { return c.Onset == otherwise }); at >= 0 {
 			cohorts[at].Lines = cohorts[at].Lines.Union(rest)
 		} else {
@@ -56,6 +57,16 @@ func readCohorts(r raftlog.Reader, id incident.ID, lines lineset.Set, latest boo
 	}
 	slices.SortFunc(cohorts, func(a, b incident.Cohort) int { return cmp.Compare(a.Onset, b.Onset) })
 	return cohorts, err
+}
+
+// shrinking gives a set's lines, less those that have been taken. A bitmap is as large as the inventory even for one line,
+// and a new leader may read tens of thousands of incidents.
+func shrinking(lines lineset.Set) (left lineset.Mask, take func(lineset.Set)) {
+	if len(lines) > 64 {
+		bitmap := lines.Bitmap()
+		return bitmap.Word, bitmap.Exclude
+	}
+	return func(at int) uint64 { return lines.Word(at) }, func(taken lineset.Set) { lines = lines.Without(taken) }
 }
 
 // readSaved returns an incident with its lines. Those that joined up to 0.4.0 have no onset, and get its own.

@@ -117,9 +117,14 @@ func (s *Store) Tracking() (Tracking, error) {
 			return t, err
 		}
 		t.Next = incident.ID(last + 1)
-		current, err := readCurrent(r, schedule.End(t.Through-incident.Reopen))
-		for _, i := range current {
-			saved, failed := readSaved(r, &i)
+		ids, err := currentIDs(r, schedule.End(t.Through-incident.Reopen))
+		t.Saved = slices.Grow(t.Saved, len(ids)) // A storm's are tens of megabytes, which must not be copied.
+		for _, id := range ids {
+			i, failed := readIncident(r, id)
+			if failed != nil {
+				return t, errors.Join(err, failed)
+			}
+			saved, failed := readSaved(r, i)
 			t.Saved, err = append(t.Saved, saved), errors.Join(err, failed)
 		}
 		return t, err
