@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,10 +36,13 @@ type crowdManager struct {
 	// open has what its receivers have been told of, and not of its end. An end reaches them only if it is still firing here.
 	open           map[string]string
 	posted, listed int
+	// postTime, if set, is how long a post takes for each one that is under way.
+	postTime time.Duration
+	posting  atomic.Int64
 }
 
 func (m *crowdManager) RoundTrip(r *http.Request) (*http.Response, error) {
-	if err := clock.Sleep(r.Context(), 30*time.Millisecond); err != nil {
+	if err := m.wait(r); err != nil {
 		return nil, err
 	}
 	m.mu.Lock()
@@ -57,6 +61,20 @@ func (m *crowdManager) RoundTrip(r *http.Request) (*http.Response, error) {
 	response := httptest.NewRecorder()
 	err := json.NewEncoder(response).Encode(answer)
 	return response.Result(), err
+}
+
+func (m *crowdManager) wait(r *http.Request) error {
+	if r.ContentLength < 1000 {
+		return clock.Sleep(r.Context(), 30*time.Millisecond)
+	}
+	m.posting.Add(1)
+	defer m.posting.Add(-1)
+	if err := clock.Sleep(r.Context(), 30*time.Millisecond); err != nil {
+		return err
+	}
+	var each time.Duration
+	m.with(func() { each = m.postTime })
+	return clock.Sleep(r.Context(), each*time.Duration(m.posting.Load()))
 }
 
 func (m *crowdManager) take(alerts []alert) {
@@ -156,6 +174,16 @@ func TestOneAcknowledgementAmongThousandsOfPagesCostsLittle(t *testing.T) {
 				t.Errorf("it took %d alerts", work)
 			}
 		})
+		if wrong := c.wrong(); len(wrong) > 0 {
+			t.Errorf("%q are wrong", wrong)
+		}
+	})
+}
+
+func TestAnAlertmanagerThatIsTooSlowForSeveralPostsAtOnceGetsAllOfAStorm(t *testing.T) {
+	withCrowd(t, 600, func(t *testing.T, c *crowd) {
+		c.manager.with(func() { c.manager.postTime = 6 * time.Second })
+		c.Play(8, c.vips...)
 		if wrong := c.wrong(); len(wrong) > 0 {
 			t.Errorf("%q are wrong", wrong)
 		}

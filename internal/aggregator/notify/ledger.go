@@ -14,7 +14,7 @@ import (
 type ledger struct {
 	*Notifier
 	outbox    state.Outbox
-	standings map[incident.ID]*standing // nil until they have been read
+	standings []*standing // by id, and nil until they have been read
 	mark      state.IncidentMark
 }
 
@@ -26,10 +26,10 @@ func (l *ledger) read() (standings []*standing, err error) {
 		l.standings = nil
 		return nil, err
 	}
-	maps.DeleteFunc(l.standings, func(id incident.ID, s *standing) bool {
-		return !s.State.Live() && now.Sub(s.closedAt) > lifetime && len(l.outbox.Notices[id]) == 0
+	l.standings = slices.DeleteFunc(l.standings, func(s *standing) bool {
+		return !s.State.Live() && now.Sub(s.closedAt) > lifetime && len(l.outbox.Notices[s.ID]) == 0
 	})
-	standings = slices.SortedFunc(maps.Values(l.standings), func(a, b *standing) int { return cmp.Compare(a.ID, b.ID) })
+	standings = slices.Clone(l.standings)
 	for n, s := range standings {
 		s.doubt, s.held = doubtOf(s, head), held[s.ID]
 		if standings[n], err = l.muteFormer(s, l.outbox); err != nil {
@@ -61,7 +61,7 @@ func (l *ledger) catchUp() error {
 			if err != nil {
 				return err
 			}
-			l.standings[i.ID] = standingOf(i, taken)
+			l.put(standingOf(i, taken))
 		}
 	}
 	return nil
@@ -69,17 +69,30 @@ func (l *ledger) catchUp() error {
 
 // startAfresh reads the outbox, and returns the incidents to read.
 func (l *ledger) startAfresh() (ids []incident.ID, err error) {
-	l.standings = map[incident.ID]*standing{}
+	l.standings = []*standing{}
 	if l.outbox, err = l.Store.Outbox(); err != nil {
 		return nil, err
 	}
 	ids, err = l.Store.CurrentIDs(l.Now().Add(-lifetime))
-	for id := range l.outbox.Notices {
-		ids = append(ids, id)
-		l.standings[id] = standingOf(&incident.Incident{ID: id, State: incident.Resolved}, false) // It may have expired.
-	}
+	ids = slices.AppendSeq(ids, maps.Keys(l.outbox.Notices))
 	slices.Sort(ids)
-	return slices.Compact(ids), err
+	ids = slices.Compact(ids)
+	expired := standingOf(&incident.Incident{State: incident.Resolved}, false) // Each is taken for that until it has been read.
+	for _, id := range ids {
+		s := *expired
+		s.ID = id
+		l.standings = append(l.standings, &s)
+	}
+	return ids, err
+}
+
+func (l *ledger) put(s *standing) {
+	at, found := slices.BinarySearchFunc(l.standings, s.ID, func(s *standing, id incident.ID) int { return cmp.Compare(s.ID, id) })
+	if found {
+		l.standings[at] = s
+	} else {
+		l.standings = slices.Insert(l.standings, at, s)
+	}
 }
 
 // note takes in a command that has been committed.

@@ -96,6 +96,9 @@ func (n *Notifier) Lead(ctx context.Context) {
 		if now := n.version(); expired || now != sent {
 			sent = now
 			due.Reset(book.send(ctx, d))
+			if rest := restAfter(len(book.standings)); rest > 0 && clock.Sleep(ctx, rest) != nil {
+				return
+			}
 		}
 		select {
 		case <-changed:
@@ -136,6 +139,15 @@ func (l *ledger) send(ctx context.Context, d *dispatch) time.Duration {
 		return retry
 	}
 	return resend
+}
+
+// restAfter returns how long to pause after going through so many incidents or alerts. Otherwise that would take a whole
+// core while a storm's reasons come in one by one.
+func restAfter(items int) time.Duration {
+	if items <= batchSize {
+		return 0
+	}
+	return time.Duration(items) * 10 * time.Microsecond
 }
 
 // update commits what has changed of the notices, and offers them. It does so after each commit, since in a storm the changes keep coming.

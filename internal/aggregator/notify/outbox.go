@@ -60,13 +60,12 @@ func (p *planner) plan(notices []state.Notice, s *standing, before []state.Notic
 func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 	l := s.labelsOf(p.cluster, &n)
 	n = p.witness(s, n, l)
-	away, tried := p.turnedAway[l]
 	unwitnessed := len(n.Witnesses) == 0 && len(p.reports) == 0
-	switch {
-	case tried && !away:
-		n.Unsent = false
-	case away && unwitnessed && n.State == state.NoticeFiring && n.Severity == incident.Critical:
-		n.Unsent = true // It began before Alertmanager was known to be away.
+	if n.Unsent {
+		away, tried := p.turnedAway[l]
+		n.Unsent = away || !tried
+	} else if unwitnessed && n.State == state.NoticeFiring && n.Severity == incident.Critical {
+		n.Unsent = p.turnedAway[l] // It began before Alertmanager was known to be away.
 	}
 	// An acknowledgement that came and went between two looks calls for a new page too.
 	over := !s.wants(n.Severity) || n.Severity == incident.Critical && n.Repages != s.Repages || p.refused(s, n)
@@ -100,11 +99,10 @@ func (p *planner) witness(s *standing, n state.Notice, l labels) state.Notice {
 	}
 	first := len(n.Witnesses) == 0 && !n.Orphaned // No other run has paged, so these have nothing to make up for.
 	for _, r := range p.reports {
-		reach, listed := r.reach[l]
-		n.Heard = n.Heard || reach.rings
+		n.Heard = n.Heard || r.reach[l].rings
 		n = p.followRoutes(r, s, n, l)
 		switch witness := slices.Contains(n.Witnesses, r.run); {
-		case n.State == state.NoticeEnding && listed && !reach.ends && n.Heard: // It will not pass this end on, so it neither stays a witness nor becomes one.
+		case n.State == state.NoticeEnding && n.Heard && r.losesEnd(l): // It will not pass this end on, so it neither stays a witness nor becomes one.
 			n.Witnesses = slices.DeleteFunc(slices.Clone(n.Witnesses), func(run string) bool { return run == r.run })
 			n.Orphaned = true
 		case n.State == state.NoticeEnding && witness && r.outlived[l].Equal(n.Until):

@@ -17,16 +17,23 @@ const (
 	batchSize = 256
 	// postsAtOnce keeps Alertmanager busy while posts and their answers are on their way.
 	postsAtOnce = 4
-	waveSize    = postsAtOnce * batchSize
 	// mostWaves is how many a round sends before it sees to the ends.
 	mostWaves = 8
 )
+
+// waveSize is one batch after a failure, since an Alertmanager may be too slow to take several in time.
+func (r *receiver) waveSize() int {
+	if !r.works() {
+		return batchSize
+	}
+	return postsAtOnce * batchSize
+}
 
 // told is what the present run of Alertmanager has had of a notice.
 type told struct {
 	annotations annotations // as they last fired, or nil
 	round       uint32      // in which that was
-	unchecked   bool        // it has been taken since it was last listed, so the next list must have it
+	dueInList   uint32      // the first list that must have it, since it has been taken, or 0 once one has come
 	stage       stage       // when its lot was last looked at
 }
 
@@ -66,7 +73,7 @@ func (r *receiver) fire(ctx context.Context, repeat *lots) (left bool, failure e
 		return false, r.probe(ctx)
 	}
 	for waves := 0; len(due) > 0 && waves < mostWaves; waves++ {
-		wave := due[:min(len(due), waveSize)]
+		wave := due[:min(len(due), r.waveSize())]
 		if err := r.fireWave(ctx, wave); invalid(err) {
 			failure = err
 		} else if err != nil {
@@ -87,7 +94,10 @@ func (r *receiver) fireWave(ctx context.Context, wave []*entry) error {
 	}
 	for _, e := range wave {
 		t := r.told[e.labels]
-		t.annotations, t.round, t.unchecked = e.of.annotations, r.round, err == nil
+		t.annotations, t.round, t.dueInList = e.of.annotations, r.round, 0
+		if err == nil {
+			t.dueInList = r.lists + 1
+		}
 		r.told[e.labels] = t
 		r.noteFired(e.labels)
 	}
@@ -105,7 +115,30 @@ func (r *receiver) letPagesOvertake(ctx context.Context) error {
 	if len(pages) == 0 {
 		return nil
 	}
-	return r.fireWave(ctx, pages[:min(len(pages), waveSize)])
+	return r.fireWave(ctx, pages[:min(len(pages), r.waveSize())])
+}
+
+// aside runs a slow request, and lets new pages overtake it. A storm's list takes seconds.
+func (r *receiver) aside(ctx context.Context, request func()) (failure error) {
+	done, woken := make(chan struct{}), false
+	go func() {
+		defer close(done)
+		request()
+	}()
+	for {
+		select {
+		case <-done:
+			if woken { // The next round sees to the rest of that bulletin.
+				signal(r.wake)
+			}
+			return failure
+		case <-r.wake:
+			woken = true
+			if failure == nil {
+				failure = r.letPagesOvertake(ctx)
+			}
+		}
+	}
 }
 
 // firing returns the alerts of some notices, with no end.
@@ -120,9 +153,9 @@ func (r *receiver) firing(entries []*entry) []alert {
 
 // send goes on after a batch that was invalid, so that one bad alert holds up no other.
 func (r *receiver) send(ctx context.Context, alerts []alert) (failure error) {
-	for wave := range slices.Chunk(alerts, waveSize) {
+	for wave := range slices.Chunk(alerts, r.waveSize()) {
 		err := r.sendWave(ctx, wave)
-		if err == nil && len(alerts) > waveSize {
+		if err == nil && len(alerts) > batchSize {
 			err = r.letPagesOvertake(ctx)
 		}
 		if invalid(err) {

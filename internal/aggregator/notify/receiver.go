@@ -45,6 +45,12 @@ func (r *report) equal(other *report) bool {
 		maps.EqualFunc(r.outlived, other.outlived, time.Time.Equal) && maps.Equal(r.dropped, other.dropped) && maps.Equal(r.reach, other.reach)
 }
 
+// losesEnd reports whether an alert was last listed in a state in which its end would not be passed on.
+func (r *report) losesEnd(l labels) bool {
+	reach, listed := r.reach[l]
+	return listed && !reach.ends
+}
+
 // receiver feeds one Alertmanager at its own pace, so that a dead one holds up no other.
 type receiver struct {
 	manager
@@ -76,6 +82,7 @@ type receiver struct {
 	dropped  map[labels]bool // as in its report
 
 	round uint32 // counts the calls of deliver
+	lists uint32 // counts those that it has asked for
 	turns turns
 	// behind says that the last round has left alerts to fire, so none is repeated.
 	behind bool
@@ -164,7 +171,7 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	c := r.census(r.latest.Load())
 	left := r.turns.check(&c, &chosen, &c.ends) || r.behind || r.turns.check(&c, &chosen, &c.news)
 	if !chosen.none() {
-		if failure := r.check(ctx, &chosen, c.size(&chosen)); failure != nil && !invalid(failure) {
+		if failure := r.check(ctx, &chosen); failure != nil && !invalid(failure) {
 			return 0, failure
 		} else if err == nil {
 			err = failure
@@ -183,7 +190,7 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	if left {
 		return 0, err
 	}
-	return min(toNotify, toSettle), err
+	return max(min(toNotify, toSettle), restAfter(len(b.entries))), err
 }
 
 // begin forgets what earlier runs were told.
@@ -202,14 +209,14 @@ func (r *receiver) migrate(ctx context.Context) {
 	r.migrated = err == nil
 }
 
-// check lists the alerts of some lots, which have about so many, and then sends their ends.
-func (r *receiver) check(ctx context.Context, chosen *lots, alerts int) error {
-	if alerts > batchSize { // So long a list is slow to come.
-		if err := r.letPagesOvertake(ctx); err != nil && !invalid(err) {
-			return err
-		}
+// check lists the alerts of some lots, and then sends their ends.
+func (r *receiver) check(ctx context.Context, chosen *lots) error {
+	var shown []shownAlert
+	var listErr error
+	r.lists++
+	if err := r.aside(ctx, func() { shown, listErr = r.shownIn(ctx, chosen) }); err != nil && !invalid(err) {
+		return err
 	}
-	shown, listErr := r.shownIn(ctx, chosen)
 	r.note(ctx, "listing alerts", listErr)
 	b := r.latest.Load() // It may have newer ends. And another path may have delivered it already.
 	entries := b.in(chosen)
@@ -232,7 +239,7 @@ func (r *receiver) check(ctx context.Context, chosen *lots, alerts int) error {
 		r.reach[a.Labels] = r.reachOf(a)
 	}
 	for _, e := range entries {
-		if t := r.told[e.labels]; t.canCheck(e) && !t.unchecked { // A page may have overtaken the ends, after the list.
+		if t := r.told[e.labels]; t.canCheck(e) && t.dueInList == 0 { // A page may have overtaken the list.
 			t.stage = stageOf(e, running)
 			r.told[e.labels] = t
 		}

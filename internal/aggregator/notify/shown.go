@@ -96,16 +96,17 @@ func (r *receiver) findDropped(ctx context.Context, entries []*entry, shown []sh
 	var missing []labels
 	for _, e := range entries {
 		t := r.told[e.labels]
-		if t.unchecked || firing[e.labels] {
+		due := t.dueInList != 0 && t.dueInList <= r.lists
+		if due || firing[e.labels] {
 			delete(r.dropped, e.labels)
 		}
-		if !t.unchecked {
+		if !due {
 			continue
 		}
 		if e.state == state.NoticeFiring && !firing[e.labels] {
 			missing = append(missing, e.labels)
 		}
-		t.unchecked = false
+		t.dueInList = 0
 		r.told[e.labels] = t
 	}
 	certain := listed && r.run != r.unnamed

@@ -133,6 +133,9 @@ func (c *tracked) edit(onset int64, change func(lineset.Set) lineset.Set) {
 
 // difference returns what the present window has done to the incident's lines.
 func (c *tracked) difference() (change Change) {
+	if c.before == nil {
+		return change
+	}
 	var left []Cohort
 	cohorts := c.cohorts
 	for _, onset := range slices.Sorted(maps.Keys(c.before)) {
