@@ -134,7 +134,7 @@ func (t *Tracker) makeUpPage(c *tracked, ruled []part) {
 	}
 	ruled = slices.DeleteFunc(slices.Clone(ruled), func(p part) bool {
 		wouldFallSilent := c.muted.By != 0 && p.from.muted.By == 0
-		return wouldFallSilent || !p.from.holds(p.Cohort)
+		return wouldFallSilent || !p.from.holds(p.Cohort) || c.Scattered && t.pagesAmongScattered(p)
 	})
 	enough := func(lines int) bool {
 		return lines >= t.policy.PageLines || !c.Scattered && t.pagesWithSibling(c, lines)
@@ -148,6 +148,12 @@ func (t *Tracker) makeUpPage(c *tracked, ruled []part) {
 			t.merge(p.from, c)
 		}
 	}
+}
+
+// pagesAmongScattered reports whether a rule would take some lines of its page straight back from scattered faults, for a new page.
+func (t *Tracker) pagesAmongScattered(p part) bool {
+	byValue := slices.ContainsFunc(t.policy.Page, func(r PageRule) bool { return r.By == p.from.pagedLabel().Name })
+	return t.pagesAlone(p.Lines.First()) || byValue && t.meetsItsRule(p.from, p.Lines)
 }
 
 // holds reports whether an incident still has all of some lines. A port and its node may both want them.
