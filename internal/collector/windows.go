@@ -23,11 +23,11 @@ type chore struct {
 	needed func(c *Collector) bool
 }
 
-// chores leave as little as possible to the close, and keep clear of the second
+// chores leave as little as possible to the close, and keep clear of the two seconds
 // after it, in which the cluster decides. Each forecast covers only the lines
 // whose last polls have come since the one before, so a line is seldom tested twice.
 var chores = []chore{
-	{0.9, 0.75, (*Collector).learn, nil},
+	{0.8, 0.75, (*Collector).learn, nil},
 	{0.75, 0.25, (*Collector).poll, (*Collector).polls},
 	{0.2, 0.1, (*Collector).forecast, (*Collector).forecasts},
 	{0.1, 0.05, (*Collector).forecast, (*Collector).forecasts},

@@ -58,6 +58,8 @@ type metric struct {
 	probeTime           bool // it is the time that a probe took
 	setup               bool // it is the time that a ping took to set up, or 0 if that failed
 
+	vocabulary vocabulary // by its config, so a metric that is defined anew has none
+
 	total int // which of a prober's totals it is, or -1
 
 	// By slot: see series_index.go.

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 
@@ -17,17 +18,47 @@ func (d *Detector) readWord(st *Stream, word string) (code float64, isState bool
 		return 0, false
 	}
 	d.NoteLabels(st.Metric, st.OfLabels)
-	var meaning profile.Meaning
-	if id, known := d.ids[st.Metric]; known {
-		meaning = d.metrics[id].config
-		d.metrics[id].noteWord(word)
-	} else {
-		meaning = d.meaning(st.Metric)
+	id, known := d.ids[st.Metric]
+	if !known {
+		return d.decodeWord(st, d.meaning(st.Metric), word)
 	}
+	m, generation := d.metrics[id], d.generation
+	if code, found := m.vocabulary.find(word); found {
+		return code, true
+	}
+	m.noteWord(word)
+	code, isState = d.decodeWord(st, m.config, word)
+	if redefined := d.generation != generation; isState && !redefined {
+		m.vocabulary.add(word, code)
+	}
+	return code, isState
+}
+
+func (d *Detector) decodeWord(st *Stream, meaning profile.Meaning, word string) (code float64, isState bool) {
 	if meaning.Measures != profile.Code && meaning.Measures != profile.State && meaning.Measures != profile.Cause {
 		st.oddities().wordless = true
 	}
 	return d.codeOf(st.Metric, meaning, word)
+}
+
+// A vocabulary has the codes of a state's last few distinct words. Nearly all samples repeat one, and to work a code out takes longer than to test it.
+type vocabulary struct {
+	words [8]string
+	codes [8]float64
+	added int
+}
+
+func (v *vocabulary) find(word string) (code float64, found bool) {
+	if i := slices.Index(v.words[:min(v.added, len(v.words))], word); i >= 0 {
+		return v.codes[i], true
+	}
+	return 0, false
+}
+
+func (v *vocabulary) add(word string, code float64) {
+	oldest := v.added % len(v.words)
+	v.words[oldest], v.codes[oldest] = strings.Clone(word), code
+	v.added++
 }
 
 // noteWord takes a state's text, which may also be a number.
