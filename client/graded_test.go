@@ -2,9 +2,13 @@ package client_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
@@ -71,4 +75,37 @@ func (t tap) Unwrap() http.ResponseWriter { return t.ResponseWriter }
 func (t tap) Write(p []byte) (int, error) {
 	*t.body = append(*t.body, p...)
 	return t.ResponseWriter.Write(p)
+}
+
+func TestALargeSetComesCompressedAndInParts(t *testing.T) {
+	const lines, replicas = 1_000_000, 3
+	var sent atomic.Int64
+	c := apitest.New(t, apitest.Options{Inventory: topology.SyntheticInventory(lines), Replicas: replicas, Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			next.ServeHTTP(w, r)
+			if size, _ := strconv.Atoi(w.Header().Get("Content-Length")); r.Header.Get("Accept") == client.GradedSetType {
+				sent.Store(int64(size))
+			}
+		})
+	}})
+	reader, random := c.Client(principal.Reader), rand.New(rand.NewPCG(80, 6))
+	must.Do(reader.LoadNames(t.Context()))
+	for window := int64(apitest.First); window < apitest.First+2; window++ {
+		grades, indexes := []wire.Strength{20, 90, 200}, make([]byte, lines)
+		for i := range indexes {
+			indexes[i] = byte(random.IntN(len(grades)))
+		}
+		packed := wire.AppendGraded(nil, lineset.AppendPacked(nil, apitest.Lines(0, lines)), indexes, grades)
+		c.Commit(state.NewPackedDecide(window, 1, packed, nil, nil, 0))
+		set := must.Get(reader.Set(t.Context(), window, time.Minute))
+		for i, index := range indexes {
+			if got := set.Alert(i); got.E != grades[index].Value() {
+				t.Fatalf("alert %d of grade %d reads as %v", i, index, got)
+			}
+		}
+		c.Commit(&state.AppendRecord{Window: window})
+		if part := len(packed) / replicas; int(sent.Load()) > part*85/100 {
+			t.Errorf("a part of %d bytes takes %d", part, sent.Load())
+		}
+	}
 }

@@ -106,7 +106,7 @@ var (
 	compressor = sync.OnceValue(func() *zstd.Encoder {
 		// TLS guards the bytes, so they need no checksum. Only a bad option fails.
 		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(1<<17), zstd.WithEncoderConcurrency(min(cores.Count(), 8)))
+			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<17), zstd.WithEncoderConcurrency(min(cores.Count(), 8)))
 		return encoder
 	})
 	decompressor = sync.OnceValue(func() *zstd.Decoder {
