@@ -196,3 +196,32 @@ func BenchmarkIdle(b *testing.B) {
 	}
 	b.ReportMetric((used()-before).Seconds()*1000/float64(b.N), "core-ms/s")
 }
+
+// BenchmarkStormsSet times the commit of 5 MB on nine voters. To see what the leader's link costs, run it
+// in a network namespace after: tc qdisc add dev lo root tbf rate 1gbit burst 256kb latency 1s
+func BenchmarkStormsSet(b *testing.B) {
+	for _, set := range []struct {
+		name string
+		next func() byte
+	}{
+		{"varied", func() byte { return byte(rand.IntN(81)) }}, // four alerts, each in one of three grades
+		{"outage", func() byte { return byte(max(0, rand.IntN(250)-248)) }},
+		{"random", func() byte { return byte(rand.IntN(256)) }},
+	} {
+		b.Run(set.name, func(b *testing.B) {
+			c := onDisk(b, 9)
+			c.startAll()
+			c.agree()
+			var times []time.Duration
+			for b.Loop() {
+				command := make([]byte, 5e6)
+				for i := range command {
+					command[i] = set.next()
+				}
+				times = append(times, timed(func() { c.propose(command) }))
+				time.Sleep(time.Second / 2) // The last followers have it by then.
+			}
+			reportTimes(b, "commit", times)
+		})
+	}
+}

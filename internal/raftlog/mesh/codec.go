@@ -65,19 +65,24 @@ func readHello(r io.Reader, cluster string, self uint64) (hello, error) {
 const (
 	messageHeader = 9
 	kindRaft      = 'R' // a protobuf
+	kindSqueezed  = 'Z' // a protobuf whose only entry is compressed
 	kindGuard     = 'G' // JSON
 )
 
-func encode(buffer []byte, m core.Message) ([]byte, error) {
+func (c *codec) encode(buffer []byte, m core.Message) ([]byte, error) {
 	if m.Raft != nil {
-		buffer = binary.BigEndian.AppendUint64(append(buffer[:0], kindRaft), m.Lineage)
-		return proto.MarshalOptions{}.MarshalAppend(buffer, m.Raft)
+		kind, body := byte(kindRaft), m.Raft
+		if smaller := c.squeeze(body); smaller != nil {
+			kind, body = kindSqueezed, smaller
+		}
+		buffer = binary.BigEndian.AppendUint64(append(buffer[:0], kind), m.Lineage)
+		return proto.MarshalOptions{}.MarshalAppend(buffer, body)
 	}
 	body, err := json.Marshal(m)
 	return append(binary.BigEndian.AppendUint64(append(buffer[:0], kindGuard), m.Lineage), body...), err
 }
 
-func decode(data []byte, from, to uint64) (core.Message, error) {
+func (c *codec) decode(data []byte, from, to uint64) (core.Message, error) {
 	m := core.Message{From: from, To: to}
 	if len(data) < messageHeader {
 		return m, errors.New("a message is cut short")
@@ -86,13 +91,16 @@ func decode(data []byte, from, to uint64) (core.Message, error) {
 	switch data[0] {
 	case kindGuard:
 		return m, json.Unmarshal(data[messageHeader:], &m)
-	case kindRaft:
+	case kindRaft, kindSqueezed:
 		m.Raft = new(pb.Message)
 		if err := proto.Unmarshal(data[messageHeader:], m.Raft); err != nil {
 			return m, err
 		}
 		if m.Raft.GetTo() != to || m.Raft.GetFrom() != from && m.Raft.GetType() != pb.MsgReadIndex {
 			return m, errors.New("a message names another sender or receiver than its connection")
+		}
+		if data[0] == kindSqueezed {
+			return m, c.expand(m.Raft)
 		}
 		return m, nil
 	}

@@ -41,25 +41,26 @@ func TestFrameRefusesDamageAndExcess(t *testing.T) {
 
 // Whatever decodes must encode to something that decodes to the same.
 func FuzzMessage(f *testing.F) {
+	c := newCodec()
 	for _, m := range []core.Message{
 		{Lineage: 3, Raft: &pb.Message{Type: pb.MsgApp.Enum(), From: new(uint64(1)), To: new(uint64(2))}},
 		{Poll: &core.Poll{Nonce: 1<<64 - 1, Raise: 9}},
 		{Answer: &core.Answer{Nonce: 5, Suspect: true}},
 	} {
-		data, _ := encode(nil, m)
-		if _, err := decode(data, 1, 2); err != nil {
+		data, _ := c.encode(nil, m)
+		if _, err := c.decode(data, 1, 2); err != nil {
 			f.Fatal(err)
 		}
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		m, err := decode(data, 1, 2)
+		m, err := c.decode(data, 1, 2)
 		if err != nil {
 			return
 		}
-		once, _ := encode(nil, m)
-		m, err = decode(once, 1, 2)
-		if twice, _ := encode(nil, m); err != nil || !bytes.Equal(once, twice) {
+		once, _ := c.encode(nil, m)
+		m, err = c.decode(once, 1, 2)
+		if twice, _ := c.encode(nil, m); err != nil || !bytes.Equal(once, twice) {
 			t.Fatalf("%q became %q: %v", once, twice, err)
 		}
 	})

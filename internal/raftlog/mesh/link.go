@@ -102,7 +102,7 @@ func (l *link) write(conn net.Conn) error {
 			return context.Cause(ctx)
 		case m := <-l.queue:
 			var err error
-			if body, err = encode(body, m); err == nil {
+			if body, err = l.mesh.codec.encode(body, m); err == nil {
 				err = WriteFrame(w, body)
 			}
 			if err == nil && len(l.queue) == 0 {

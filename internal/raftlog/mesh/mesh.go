@@ -43,6 +43,7 @@ type Mesh struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 	refusals rate.Sometimes
+	codec    *codec
 
 	mu sync.Mutex
 	// members come from the membership, and newcomers from the seeds and from peers' hellos.
@@ -59,7 +60,7 @@ type route struct {
 
 // New returns a mesh that knows no peers yet.
 func New(cfg Config) *Mesh {
-	m := &Mesh{cfg: cfg, newcomers: map[uint64]core.Member{}, links: map[route]*link{}, controls: map[*net.Conn]bool{}}
+	m := &Mesh{cfg: cfg, codec: newCodec(), newcomers: map[uint64]core.Member{}, links: map[route]*link{}, controls: map[*net.Conn]bool{}}
 	for _, seed := range cfg.Seeds {
 		m.newcomers[seed.ID] = seed
 	}
@@ -238,7 +239,7 @@ func (m *Mesh) read(conn net.Conn, from uint64) error {
 		if body, err = ReadFrame(r, body, maxMessage); err != nil {
 			return err
 		}
-		message, err := decode(body, from, m.cfg.ID)
+		message, err := m.codec.decode(body, from, m.cfg.ID)
 		if err != nil {
 			return err
 		}
