@@ -53,9 +53,11 @@ type View struct {
 type workspace struct {
 	votes, strong, noData, off []uint16
 	backed, rowOf, unsure      []uint32
-	cells                      []P
+	cells, nothing             []P
 	sums                       []E
-	possible                   []Candidate
+	// merged has the e-value of each backed line, in the memory of sums.
+	merged   []E
+	possible []Candidate
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -180,32 +182,35 @@ func (r *Rule) candidates(w *workspace, lines int, reports []*Report) []Candidat
 		order(column(int(pair[0])), column(int(pair[1])))
 	}
 	w.sums = zeroed(w.sums, rows)
-	for seat := 0; seat < r.need; seat += 4 {
-		r.addCalibrated(w.sums, w.cells[seat*rows:min(seat+4, r.need)*rows])
+	w.nothing = zeroed(w.nothing, rows)
+	for first := 0; first < r.need; first += 4 {
+		four := [4][]P{w.nothing, w.nothing, w.nothing, w.nothing}
+		for i := range min(4, r.need-first) {
+			four[i] = column(first + i)
+		}
+		r.addCalibrated(w.sums, four)
 	}
-	candidates := make([]Candidate, 0, len(w.backed))
+	candidates, merged, need := make([]Candidate, 0, len(w.backed)), w.sums[1:], E(r.need)
 	for i, line := range w.backed {
-		if e := (w.sums[i+1] / E(r.need)).rounded(); e >= r.least && int(w.votes[line]) >= r.need {
-			candidates = append(candidates, Candidate{line, e})
+		if E(w.votes[line]) < need {
+			merged[i] = 0
+			continue
+		}
+		merged[i] = (merged[i] / need).rounded()
+		if merged[i] >= r.least {
+			candidates = append(candidates, Candidate{line, merged[i]})
 		}
 	}
+	w.merged = merged
 	return candidates
 }
 
 // addCalibrated adds the e-values of some columns to each row's sum. Four at once save most of the loads and stores.
-func (r *Rule) addCalibrated(sums []E, columns []P) {
+func (r *Rule) addCalibrated(sums []E, columns [4][]P) {
 	rows, table := len(sums), r.table
-	if len(columns) == 4*rows {
-		a, b, c, d := columns[:rows], columns[rows:][:rows], columns[2*rows:][:rows], columns[3*rows:][:rows]
-		for row := range sums {
-			sums[row] += table[min(a[row], Strong)] + table[min(b[row], Strong)] + table[min(c[row], Strong)] + table[min(d[row], Strong)]
-		}
-		return
-	}
-	for column := range slices.Chunk(columns, rows) {
-		for row, p := range column {
-			sums[row] += table[min(p, Strong)]
-		}
+	a, b, c, d := columns[0][:rows], columns[1][:rows], columns[2][:rows], columns[3][:rows]
+	for row := range sums {
+		sums[row] += table[min(a[row], Strong)] + table[min(b[row], Strong)] + table[min(c[row], Strong)] + table[min(d[row], Strong)]
 	}
 }
 
@@ -239,8 +244,7 @@ func (r *Rule) possible(w *workspace, awaited int, selfEvident E) []Candidate {
 	rows, last := len(w.backed)+1, min(awaited+r.need, r.params.PerLine)
 	w.possible = w.possible[:0]
 	for i, line := range w.backed {
-		alerts := int(w.votes[line]) >= r.need && (w.sums[i+1]/E(r.need)).rounded() >= selfEvident
-		if alerts || int(w.strong[line])+awaited >= r.need {
+		if w.merged[i] >= selfEvident || int(w.strong[line])+awaited >= r.need {
 			continue
 		}
 		sum := E(awaited+r.need-last) * r.Calibrate(Strong)

@@ -77,4 +77,7 @@ func (l LogE) E() E {
 	return E(int(l)-shift<<levelBits) << shift
 }
 
-func (e E) rounded() E { return e.LogE().E() }
+// rounded returns the least e-value of e's level.
+func (e E) rounded() E {
+	return e &^ (math.MaxUint64 >> (levelBits + 1) >> bits.LeadingZeros64(uint64(e)))
+}
