@@ -113,7 +113,17 @@ func (s Set) IDs() []uint32 {
 	if len(s) == 0 {
 		return nil
 	}
-	return slices.AppendSeq(make([]uint32, 0, s.Len()), s.All())
+	return s.AppendIDs(make([]uint32, 0, s.Len()))
+}
+
+// AppendIDs appends the ids in ascending order.
+func (s Set) AppendIDs(dst []uint32) []uint32 {
+	for _, b := range s {
+		for ids := b.ids; ids != 0; ids &= ids - 1 {
+			dst = append(dst, 64*b.at+uint32(bits.TrailingZeros64(ids)))
+		}
+	}
+	return dst
 }
 
 // In returns the ids that a mask has too.

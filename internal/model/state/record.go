@@ -52,7 +52,7 @@ type PackedRecord struct {
 
 // Sum computes the record's digest.
 func (r *PackedRecord) Sum(cluster string, name func(line uint32) string) wire.Digest {
-	return r.SumOf(r.Alerts.All(), cluster, name)
+	return r.SumOf(r.Alerts.Batches(), cluster, name)
 }
 
 func readRecord(r raftlog.Reader, window int64, limit int) (*PackedRecord, error) {

@@ -107,6 +107,23 @@ func (c *column) at(i int) Strength {
 	return Strength(c.grades[byte(pair>>(bit&7)&(1<<(c.width&15)-1))])
 }
 
+// fill gives some alerts their strengths, from an index on. It reads the fields eight bytes at a time, as far as there are so many.
+func (c *column) fill(alerts []Alert, from int) {
+	const atOnce = 7 // fields of 8 bits at most, which may begin in the middle of a byte
+	width, grades := uint(c.width%16), c.grades
+	mask := uint64(1<<width - 1)
+	for bit := uint(from) * width; len(alerts) >= atOnce && int(bit/8)+8 <= len(c.fields); bit += atOnce * width {
+		fields := binary.LittleEndian.Uint64(c.fields[bit/8:]) >> (bit % 8)
+		for i := range atOnce {
+			alerts[i].E, fields = Strength(grades[byte(fields&mask)]), fields>>width
+		}
+		alerts, from = alerts[atOnce:], from+atOnce
+	}
+	for i := range alerts {
+		alerts[i].E = c.at(from + i)
+	}
+}
+
 // linesOf returns encoded alerts from their packed set on.
 func linesOf(data []byte) []byte {
 	if Graded(data) {
@@ -151,6 +168,30 @@ func (l *AlertList) All() iter.Seq[Alert] {
 				return
 			}
 			i++
+		}
+	}
+}
+
+// batchSize is about how many alerts a batch has.
+const batchSize = 256
+
+// Batches yields the alerts in order, some at a time, in the same memory. That saves a storm several calls for each.
+func (l *AlertList) Batches() iter.Seq[[]Alert] {
+	return func(yield func([]Alert) bool) {
+		var ids []uint32
+		var batch []Alert
+		for lines, done := l.Lines, 0; len(lines) > 0; done += len(batch) {
+			for ids = ids[:0]; len(lines) > 0 && len(ids) < batchSize; lines = lines[1:] {
+				ids = lines[:1].AppendIDs(ids)
+			}
+			batch = slices.Grow(batch[:0], len(ids))[:len(ids)]
+			for i, line := range ids {
+				batch[i].Line = line
+			}
+			l.strengths.fill(batch, done)
+			if !yield(batch) {
+				return
+			}
 		}
 	}
 }

@@ -93,7 +93,7 @@ func (r *Record) AnnexSum(cluster string, name func(line uint32) string, placeNa
 		path := placeName(alert.Place)
 		fmt.Fprintln(&heading, alert.Place.Level(), len(path), path, alert.E.Value(), alert.Place.Trouble())
 	}
-	digest, _ := sum(heading.String(), slices.Values([]Alert(nil)), slices.Values(r.Off), name, nil)
+	digest, _ := sum(heading.String(), slices.Values([][]Alert(nil)), slices.Values(r.Off), name, nil)
 	return digest
 }
 

@@ -24,11 +24,11 @@ func (d Digest) String() string { return hex.EncodeToString(d[:]) }
 //	LENGTH NAME E    (for each alert)
 //	LENGTH NAME      (for each blind line, unless all lines are blind)
 func (r *Record) Sum(cluster string, name func(line uint32) string) Digest {
-	return r.SumOf(slices.Values(r.Alerts), cluster, name)
+	return r.SumOf(slices.Chunk(r.Alerts, batchSize), cluster, name)
 }
 
-// SumOf is Sum for a record whose alerts are kept apart from it.
-func (r *Record) SumOf(alerts iter.Seq[Alert], cluster string, name func(line uint32) string) Digest {
+// SumOf is Sum for a record whose alerts are kept apart from it, and come in batches.
+func (r *Record) SumOf(alerts iter.Seq[[]Alert], cluster string, name func(line uint32) string) Digest {
 	heading := fmt.Sprintf("quorvet-window/1 %s %s\n%d %d %s %d %d %d %d\n", cluster, r.Previous,
 		r.Window, r.Epoch, r.Status, r.LatencyMS, r.AlertLines, r.BlindLines, r.DegradedLines)
 	digest, _ := sum(heading, alerts, slices.Values(r.Blind), name, nil)
@@ -42,47 +42,59 @@ func (r *Record) SumOf(alerts iter.Seq[Alert], cluster string, name func(line ui
 //	LENGTH NAME E    (for each late alert)
 //	LENGTH NAME      (for each undecided line)
 func (l *LateList) Sum(cluster string, undecided []uint32, name func(line uint32) string) Digest {
-	digest, _ := sum(l.heading(cluster, len(l.Alerts), len(undecided)), slices.Values(l.Alerts), slices.Values(undecided), name, nil)
+	digest, _ := sum(l.heading(cluster, len(l.Alerts), len(undecided)), slices.Chunk(l.Alerts, batchSize), slices.Values(undecided), name, nil)
 	return digest
 }
 
 // SumOf is Sum, with some alerts in place of the list's own. goOn, if set, is asked every few milliseconds, and may wait. It ends the work by saying no.
 func (l *LateList) SumOf(cluster string, alerts *AlertList, undecided lineset.Set, name func(line uint32) string, goOn func() bool) (_ Digest, whole bool) {
-	return sum(l.heading(cluster, alerts.Len(), undecided.Len()), alerts.All(), undecided.All(), name, goOn)
+	return sum(l.heading(cluster, alerts.Len(), undecided.Len()), alerts.Batches(), undecided.All(), name, goOn)
 }
 
 func (l *LateList) heading(cluster string, alerts, undecided int) string {
 	return fmt.Sprintf("quorvet-late/1 %s %s\n%d %s %t %d %d\n", cluster, l.Previous, l.Window, l.Status, l.Complete, alerts, undecided)
 }
 
-// sum hashes its text in pieces that stay in the processor's cache.
-func sum(heading string, alerts iter.Seq[Alert], lines iter.Seq[uint32], name func(line uint32) string, goOn func() bool) (_ Digest, whole bool) {
-	const piece, longestRow = 16 << 10, 512 // No name is longer than 255 bytes.
-	const piecesPerStep = 64
-	hash, text, n, pieces := sha256.New(), new([piece + longestRow]byte), 0, 0
-	_, _ = hash.Write([]byte(heading)) // A hash takes every write.
-	row := func(called string, end *snippet) (more bool) {
-		n += rowStarts[len(called)].put(text[n:])
-		n += copy(text[n:], called)
-		if n += end.put(text[n:]); n < piece {
-			return true
-		}
-		_, _ = hash.Write(text[:n])
-		n, pieces = 0, pieces+1
-		return pieces%piecesPerStep != 0 || goOn == nil || goOn()
+// sum hashes its text a batch of rows at a time, which stays in the processor's cache.
+func sum(heading string, alerts iter.Seq[[]Alert], lines iter.Seq[uint32], name func(line uint32) string, goOn func() bool) (_ Digest, whole bool) {
+	const batchesPerStep = 128
+	hash, text, batches := sha256.New(), []byte(heading), 0
+	flush := func() (more bool) {
+		_, _ = hash.Write(text) // A hash takes every write.
+		text, batches = text[:0], batches+1
+		return batches%batchesPerStep != 0 || goOn == nil || goOn()
 	}
-	for alert := range alerts {
-		if !row(name(alert.Line), &alertEnds[alert.E]) {
+	for batch := range alerts {
+		text = appendAlertRows(text, batch, name)
+		if !flush() {
 			return Digest{}, false
 		}
 	}
+	rows := 0
 	for line := range lines {
-		if !row(name(line), &lineEnd) {
+		text, rows = appendRow(text, name(line), &lineEnd), rows+1
+		if rows%batchSize == 0 && !flush() {
 			return Digest{}, false
 		}
 	}
-	_, _ = hash.Write(text[:n])
+	_, _ = hash.Write(text)
 	return Digest(hash.Sum(nil)), true
+}
+
+func appendAlertRows(text []byte, alerts []Alert, name func(line uint32) string) []byte {
+	for _, alert := range alerts {
+		text = appendRow(text, name(alert.Line), &alertEnds[alert.E])
+	}
+	return text
+}
+
+func appendRow(text []byte, name string, end *snippet) []byte {
+	const longestRow = 512 // No name is longer than 255 bytes.
+	text = slices.Grow(text, longestRow)
+	row := (*[longestRow]byte)(text[len(text):cap(text)])
+	n := rowStarts[len(name)].put(row[:])
+	n += copy(row[n:], name)
+	return text[:len(text)+n+end.put(row[n:])]
 }
 
 // snippet is a short text, padded so that one instruction copies it.
