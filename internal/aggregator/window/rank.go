@@ -150,11 +150,15 @@ func (t *tally) weakDoubts(alerts int, alerted alerting) (doubts []weakDoubt) {
 			unknown += len(lines) * min(1, count(c.counted))
 			continue
 		}
-		for _, e := range t.evidence(i, c.view, alerted) {
+		var weak []evidence
+		if c.heldUp() {
+			weak = t.evidence(i, c.view, alerted)
+		} else {
+			weak = t.candidatesUnder(i, c.view, alerted.least)
+		}
+		for _, e := range weak {
 			if c.heldUp() {
 				strongestGain = max(strongestGain, e.highest)
-			} else {
-				e.highest = e.level
 			}
 			doubts = append(doubts, weakDoubt{lines[e.position], e.highest, c.view.degraded+len(c.view.off) == len(lines)})
 			highest[e.highest]++

@@ -34,18 +34,8 @@ func (t *tally) evidence(committee int, v *view, alerted alerting) []evidence {
 	if alerted.hasAll(v, lines) {
 		return nil
 	}
-	var candidates, possible, undecided []evidence
-	if alerted.Bitmap == nil {
-		candidates = make([]evidence, 0, v.candidates.len())
-	}
-	if !v.candidates.allReach(alerted.least) {
-		l := t.list(committee, &v.candidates)
-		for i, level := range l.levels {
-			if level < alerted.least {
-				candidates = append(candidates, evidence{l.positions[i], level, level})
-			}
-		}
-	}
+	candidates := t.candidatesUnder(committee, v, alerted.least)
+	var possible, undecided []evidence
 	l := t.list(committee, &v.possible)
 	for i, position := range l.positions {
 		if !alerted.Has(lines[position]) {
@@ -58,6 +48,23 @@ func (t *tally) evidence(committee int, v *view, alerted alerting) []evidence {
 		}
 	}
 	return joinEvidence(joinEvidence(candidates, possible), undecided)
+}
+
+// candidatesUnder lists those of a view's candidates that do not reach a level, as they stand.
+func (t *tally) candidatesUnder(committee int, v *view, least fdr.LogE) (under []evidence) {
+	if v.candidates.allReach(least) {
+		return nil
+	}
+	l := t.list(committee, &v.candidates)
+	if least == fdr.LogEs {
+		under = make([]evidence, 0, len(l.levels))
+	}
+	for i, level := range l.levels {
+		if level < least {
+			under = append(under, evidence{l.positions[i], level, level})
+		}
+	}
+	return under
 }
 
 // joinEvidence merges two lists by position. A line that is in both gets the greater of each of its levels.

@@ -27,7 +27,7 @@ func gradedSample(count, grades int) (packed []byte, want []Alert) {
 }
 
 func TestGradedAlertsReadAlikeInEveryWay(t *testing.T) {
-	for grades, bitsEach := range map[int]int{1: 0, 2: 1, 3: 2, 4: 2, 5: 3, 16: 4, 17: 5} {
+	for grades, bitsEach := range map[int]int{1: 0, 2: 1, 3: 2, 4: 2, 5: 3, 16: 4, 17: 5, 100: 7, 200: 8} {
 		for _, count := range []int{1, 63, 64, 2001} {
 			packed, want := gradedSample(count, grades)
 			list, rest, err := CutAlertList(append(slices.Clip(packed), 9), 3*count)
@@ -37,6 +37,13 @@ func TestGradedAlertsReadAlikeInEveryWay(t *testing.T) {
 			exact := AppendAlerts(nil, want)
 			if size := len(exact) - count + 2 + grades + (count*bitsEach+7)/8; len(packed) != size || !bytes.Equal(list.Exact(), exact) {
 				t.Errorf("%d alerts in %d grades take %d bytes and not %d, or have another exact form", count, grades, len(packed), size)
+			}
+			var batched []Alert
+			for batch := range list.Batches() {
+				batched = append(batched, batch...)
+			}
+			if !slices.Equal(batched, want) {
+				t.Errorf("%d alerts in %d grades read otherwise in batches", count, grades)
 			}
 			at := list.Indexed().At
 			for i, alert := range want {
