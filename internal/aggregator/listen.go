@@ -22,7 +22,7 @@ import (
 
 // The ALPN names of what aggregators speak among themselves. A release that adds commands renames logProtocol, which keeps older builds out of the log.
 const (
-	logProtocol     = "quorvet-log/4"     // Raft and recovery
+	logProtocol     = "quorvet-log/5"     // Raft and recovery
 	peerProtocol    = "quorvet-peer/7"    // heartbeats, views, evidence and forwarded commands
 	revokedProtocol = "quorvet-revoked/2" // the entries of revoked.json and renewed.json, also across a restore
 )

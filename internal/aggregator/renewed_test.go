@@ -151,7 +151,7 @@ func TestNobodyTrustsAnAggregatorsOldCertificateOnceItsRenewalIsFinished(t *test
 		must.Get(reader.Pin(c.Aggregators[2].Address).Me(t.Context()))
 		time.Sleep(time.Minute)
 		c.Aggregators[2].PowerOff()
-		heard := poseAs(t, c, c.Aggregators[2], stolen, wire.ReportProtocol, "quorvet-log/4", "http/1.1")
+		heard := poseAs(t, c, c.Aggregators[2], stolen, wire.ReportProtocol, "quorvet-log/5", "http/1.1")
 		if time.Sleep(time.Minute); !refused(reader.Pin(c.Aggregators[2].Address).Me(t.Context())) || heard() > 0 {
 			t.Errorf("the reader did not refuse the thief, or %d callers spoke to it", heard())
 		}
