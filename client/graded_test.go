@@ -90,7 +90,7 @@ func TestALargeSetComesCompressedAndInParts(t *testing.T) {
 	}})
 	reader, random := c.Client(principal.Reader), rand.New(rand.NewPCG(80, 6))
 	must.Do(reader.LoadNames(t.Context()))
-	for window := int64(apitest.First); window < apitest.First+2; window++ {
+	for window := apitest.First; window < apitest.First+2; window++ {
 		grades, indexes := []wire.Strength{20, 90, 200}, make([]byte, lines)
 		for i := range indexes {
 			indexes[i] = byte(random.IntN(len(grades)))

@@ -46,13 +46,13 @@ func TestEachFollowerGetsALargeEntryAsItWas(t *testing.T) {
 				t.Fatalf("try %d: the message has changed: %v", try, err)
 			}
 			shrinks := len(some) == 1 && len(some[0]) >= squeezedFrom && values[at] < 256
-			if shrunk := len(data) < len(some[0])*7/8; shrunk != shrinks || len(leader.recent) > mostKept {
-				t.Fatalf("try %d: %d bytes of %d values go as %d, and %d entries are kept", try, len(some[0]), values[at], len(data), len(leader.recent))
+			if shrunk := len(data) < len(some[0])*7/8; shrunk != shrinks || leader.kept() > mostKept {
+				t.Fatalf("try %d: %d bytes of %d values go as %d, and %d entries are kept", try, len(some[0]), values[at], len(data), leader.kept())
 			}
 		}
 		time.Sleep(keptFor)
 		synctest.Wait()
-		if len(leader.recent) > 0 {
+		if leader.kept() > 0 {
 			t.Error("entries are kept for good")
 		}
 	})
@@ -63,4 +63,10 @@ func TestAnEntryThatExpandsBeyondAnyMessageIsRefused(t *testing.T) {
 	if _, err := c.decode(must.Get(c.encode(nil, appending(2, make([]byte, maxMessage+1)))), 1, 2); err == nil {
 		t.Error("it was taken")
 	}
+}
+
+func (c *codec) kept() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.recent)
 }
