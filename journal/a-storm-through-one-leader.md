@@ -32,7 +32,7 @@ That has 2 cores and 4,304 committees. Three reports of each are missing, and on
 | Varied, on a scattered half | 31.2, now 20.8 | 70 to 76, now 122 to 150 | 145 to 192, now 70 to 89 |
 | Weak, and cut by the threshold | 41.5, now 30.3 | 51 to 57, now 106 to 128 | 141 to 154, now 126 to 166 |
 
-The last two rows are from before the search for weak doubts left out what cannot matter. On busy cores, that took the scattered half's rank from about 95 ms to 53.
+The last two rows are from before the search for weak doubts left out what cannot matter. One later run, on busy cores, ranked them in 53 and 120 ms.
 Taking overlaps with the wait for the slower owners. It leaves out TLS and the kernel, whose work falls with the bytes.
 
 | ms, on a link of 1 Gbit/s with no delay | before | now |
@@ -56,7 +56,7 @@ Taking overlaps with the wait for the slower owners. It leaves out TLS and the k
 | An owner rounds the lines that are plainly enough for a set by themselves down to the strengths that readers get. | About 70% of a varied storm's lines need no last bits. |
 | The contested lines go as their difference from the undecided ones. | 0.6 MB, and two of three slow decodings |
 | Each view is counted, and put in the order of line ids, as it comes. | Most of the rank's column |
-| Each view's ports and nodes are found as it comes, and are summed in a list, not a map. | The row of dead ports: about 330 ms less in all, and 400 less after the last view |
+| Each view's ports and nodes are found as it comes, and are summed in a list, not a map. | The row of dead ports: about 130 ms less in all, and 320 less after the last view |
 | The log compresses an entry of 256 KiB or more on its way, once for all followers. | The commits' rows |
 | A large compact set is compressed for readers that take Zstandard, as the Go client always has. | The readers' rows. The benchmark's set is one part, so nothing overlaps with the 20 ms that this takes. |
 | The hash takes its rows in batches. | A sixth |
