@@ -32,7 +32,7 @@ Sending only the new lines' values at an edit would save reading all. It needs a
 
 ## The guard
 
-`TestARelayChangesNoVerdict` gives two tests the same writes in simulated time, one through a real relay and stream. It found two bugs that need no relay:
+`TestOneMemberBehindARelayGivesTheDirectVerdicts` gives two tests the same writes in simulated time, one through a real relay and stream. It found two bugs that need no relay:
 a second change of labels revived the state that the first had replaced, and so did a repeated write.
 It also found that the relay could take a renamed state for replaced by its old labels, while those were still polled.
 Seeds 0 to 399 were used in the work, and one fails: in 280 a member that has missed three polls of a flapping link is still blind 15 windows later. I did not find out why.

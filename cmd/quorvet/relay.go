@@ -58,7 +58,7 @@ func (c relayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	name, _ := relays.HeldBy(self.Name)
 	logger = logger.With("relay", name)
-	running, err := relay.New(relay.Config{Credentials: self.Credentials, Seeds: self.Addresses(), Data: data, Serve: c.Serve, Logger: logger, Dial: joiner.Dial})
+	running, err := relay.New(relay.Config{Credentials: self.Credentials, Seeds: self.Addresses(), Data: data, Home: c.Dir, Serve: c.Serve, Logger: logger, Dial: joiner.Dial})
 	if err != nil {
 		return err
 	}

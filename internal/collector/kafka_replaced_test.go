@@ -10,12 +10,19 @@ import (
 
 const modemConfig = "metrics: {onu_state: {measures: state, on_change: true}}"
 
+const counted = "counted"
+
 // inModemPlant has L1's states and counters labelled with its modem's serial number. Each step gives a serial and a state.
-// A new collector then reads the states back, but not the old counters. play polls some serials, and returns L1's story.
+// A new collector then reads the states back. play polls some serials, and returns L1's story.
+// A step whose state is counted gives a poll of that serial's counters.
 func inModemPlant(t *testing.T, away time.Duration, steps [][2]string, test func(p *plant, set func(serial, state string), play func(serials ...string) string)) {
 	inPlant(t, func(p *plant) { p.nodes, p.partitions = 0, 1 }, func(p *plant) {
 		set := func(serial, state string) {
-			p.say(0, "onu,line=L1,serial=%s state=%q %d", serial, state, time.Now().UnixNano())
+			field := fmt.Sprintf("state=%q", state)
+			if state == counted {
+				field = "in_errors=7"
+			}
+			p.say(0, "onu,line=L1,serial=%s %s %d", serial, field, time.Now().UnixNano())
 			p.stream(time.Second)
 		}
 		p.stop()
@@ -44,9 +51,9 @@ func TestAReplacedModemsStateThatIsReadBackHidesNoCutAndRaisesNoAlert(t *testing
 	t.Parallel()
 	for _, last := range []string{"dying-gasp", "los"} {
 		for _, away := range []time.Duration{time.Minute, time.Hour} {
-			for _, between := range [][][2]string{nil, {{"B", "up"}, {"B", last}}} {
+			for _, between := range [][][2]string{nil, {{"B", "up"}, {"B", counted}, {"B", last}}} {
 				t.Run(fmt.Sprint(last, away, between), func(t *testing.T) {
-					steps := append(append([][2]string{{"A", "up"}, {"A", last}}, between...), [2]string{"C", "up"})
+					steps := append(append([][2]string{{"A", "up"}, {"A", counted}, {"A", last}}, between...), [2]string{"C", "up"})
 					inModemPlant(t, away, steps, func(p *plant, set func(_, _ string), play func(...string) string) {
 						wantLetters(p.t, play("C"), `\?*\.+`)
 						set("C", "los")
@@ -85,6 +92,7 @@ func TestAReplacedModemsLastWordMayFollowTheNewOnesFirst(t *testing.T) {
 			inModemPlant(t, 0, nil, func(p *plant, set func(_, _ string), play func(...string) string) {
 				p.stop()
 				set("A", "up")
+				set("A", counted)
 				time.Sleep(time.Minute)
 				set("B", "up")
 				set("A", last)
@@ -131,8 +139,31 @@ func TestALinkWithNoCountersIsNotTakenForReplacedByOneThatHasThem(t *testing.T) 
 	}
 }
 
+func TestADeadLinkThatIsReadBackIsReplacedOnlyIfItsPollsWere(t *testing.T) {
+	t.Parallel()
+	for name, steps := range map[string][][2]string{
+		"it never had counters":    {{"A", "up"}, {"A", "los"}, {"B", "up"}, {"B", counted}},
+		"nor has it power":         {{"A", "up"}, {"A", "dying-gasp"}, {"B", "up"}, {"B", counted}},
+		"both had them for a time": {{"A", "up"}, {"A", counted}, {"A", "los"}, {"B", "up"}, {"B", counted}, {"A", counted}},
+	} {
+		for _, away := range []time.Duration{time.Minute, time.Hour} {
+			t.Run(fmt.Sprint(name, away), func(t *testing.T) {
+				inModemPlant(t, away, steps, func(p *plant, set func(_, _ string), play func(...string) string) {
+					wantLetters(p.t, play("B"), `[A?]+`)
+					set("B", "los")
+					wantLetters(p.t, play("B"), `A+`)
+					set("B", "up")
+					wantLetters(p.t, play("B"), `[A?]+`)
+					set("A", "up")
+					wantLetters(p.t, play("B"), `\?*\.+`)
+				})
+			})
+		}
+	}
+}
+
 func TestADeadLinkThatSeemedReplacedAlertsOnceItIsSentAgain(t *testing.T) {
-	inModemPlant(t, time.Hour, [][2]string{{"A", "up"}, {"A", "los"}, {"B", "up"}}, func(p *plant, set func(_, _ string), play func(...string) string) {
+	inModemPlant(t, time.Hour, [][2]string{{"A", "up"}, {"A", counted}, {"A", "los"}, {"B", "up"}}, func(p *plant, set func(_, _ string), play func(...string) string) {
 		play("B")
 		set("A", "los")
 		set("B", "up")
@@ -151,7 +182,7 @@ func TestASecondLinkThatBeginsDuringAFaultDoesNotEndIt(t *testing.T) {
 // Its series is dropped a day after it was replaced, and each new line has the past read again.
 func TestAReplacedStateIsNotRevivedOnceItHasBeenDropped(t *testing.T) {
 	lengthy.Test(t)
-	inModemPlant(t, time.Minute, [][2]string{{"A", "up"}, {"A", "los"}, {"C", "up"}}, func(p *plant, set func(_, _ string), play func(...string) string) {
+	inModemPlant(t, time.Minute, [][2]string{{"A", "up"}, {"A", counted}, {"A", "los"}, {"C", "up"}}, func(p *plant, set func(_, _ string), play func(...string) string) {
 		play("C")
 		p.stop()
 		time.Sleep(25 * time.Hour)

@@ -43,7 +43,11 @@ type relayFeed struct {
 func (c *Collector) newRelayFeed() (*relayFeed, error) {
 	credentials, _ := c.config.Uplink.Credentials.(*identity.Credentials) // A simulation's stand-in is never given a relay.
 	stored, err := readJSON[storedSeats](c.disk, seatsFile, seatsVersion)
-	subscriber := relayed.New(relayed.Config{Host: relayHost{kafkaHost{c}}, Credentials: credentials, Window: c.config.Window, Logger: c.logger, Dial: new(net.Dialer).DialContext})
+	dial := c.config.Uplink.Dial
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	subscriber := relayed.New(relayed.Config{Host: relayHost{kafkaHost{c}}, Credentials: credentials, Window: c.config.Window, Logger: c.logger, Dial: dial})
 	return &relayFeed{subscriber, stored, make(chan storedSeats, 1)}, c.disk.setAside(seatsFile, err, c.logger)
 }
 

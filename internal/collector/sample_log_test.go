@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -122,19 +121,36 @@ func TestAWriteIsConfirmedOnlyOnceItIsSynced(t *testing.T) {
 	})
 }
 
-// Each sync is quick. But a write is confirmed only after one, so a poller that waits for each answer falls further behind in every window.
-func TestKnownIssueAPollerThatWritesOneSampleAtATimeFallsBehind(t *testing.T) {
-	data, took := t.TempDir(), time.Duration(0)
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, data, assignment(0, names(0, 1)))
-		b.onSync(func(*os.File) error { time.Sleep(20 * time.Millisecond); return nil })
-		began := time.Now()
-		for value := range 100 {
-			b.write("noise,line=L0 db=%d", value)
-		}
-		took = time.Since(began)
-	})
-	knownbug.Shows(t, took > time.Second, "one second's samples take longer than that to write")
+// Each sync is quick, but a hundred take two seconds. Only what has been synced may be confirmed.
+func TestAPollerThatWritesOneSampleAtATimeKeepsUp(t *testing.T) {
+	for _, lines := range []int{30, 100} {
+		data := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			const sync = 20 * time.Millisecond
+			b := newBench(t, data, assignment(0, names(0, lines)))
+			b.onSync(func(*os.File) error { time.Sleep(sync); return nil })
+			began, refused := time.Now(), 0
+			for second := range 90 {
+				polled := began.Add(time.Duration(second) * time.Second)
+				time.Sleep(time.Until(polled))
+				for line := range lines {
+					sent := time.Now()
+					code := b.write("link,line=L%d up=%d %d", line, pick(line == 3 && second >= 70, 0, 1), polled.UnixMilli())
+					if code == http.StatusNoContent && time.Since(sent) < sync {
+						t.Fatal("a write was confirmed before its sync")
+					}
+					refused += pick(code == http.StatusNoContent, 0, 1)
+				}
+				if behind := time.Since(polled); behind > window+2*time.Second {
+					t.Fatalf("after %d polls the poller is %v behind", second, behind)
+				}
+			}
+			b.wantLast([]uint32{3}, nil)
+			if keepsUpAnyway := lines == 30; keepsUpAnyway && refused > 0 {
+				t.Errorf("%d writes were not confirmed", refused)
+			}
+		})
+	}
 }
 
 func TestAllOfAVeryLargeWriteIsLogged(t *testing.T) {

@@ -74,7 +74,7 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 		if log && !local && !onChange && !s.Time.IsZero() && i == middle {
 			c.stamps.note(at.Sub(now), result)
 		}
-		if s.Freshness == stream.ReadBack || s.Spoilt() { // The first may be read many times, and the parser has counted the second.
+		if s.Freshness >= stream.ReadBack || s.Spoilt() { // The first may be read many times, and the parser has counted the second.
 			continue
 		}
 		if result == late && s.Freshness == stream.Stale {
@@ -90,6 +90,7 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 	}
 	c.mu.Unlock()
 
+	receipt.Missed = receipt.Missed || counts[delayed] > 0
 	c.tally.add(taken, uint64(plain))
 	for i, s := range first {
 		if s == nil {

@@ -16,7 +16,7 @@ import (
 
 // Any series may be a state that is sent on change, so its age and its silence show nothing. It is dead only by a collector's own rules:
 //
-//   - It was polled, and has stopped. It goes once another has taken its place, or else after a day.
+//   - It was polled, and has stopped. It goes once another has taken its place, or else after a day. One stays while it may show that a state is replaced.
 //   - It has been replaced, along with its line's polled series: see replaced.go.
 //
 // Labels such as a session's number make series of which neither is known. Where room is short, those are evicted that no collector would test.
@@ -42,7 +42,7 @@ const (
 type reaper struct {
 	// untidied has the lines that this round has yet to look at.
 	untidied   []string
-	identities map[labelled]identities.Identity
+	identities map[labelled]*identities.Identity
 	evicted    atomic.Uint64
 	// example is a series that was evicted, if any has been since that was logged.
 	example         *series
@@ -55,18 +55,20 @@ type labelled struct {
 }
 
 // identity sorts a series' labels by the shipped profiles.
-func (h *shelf) identity(s *series) identities.Identity {
+func (h *shelf) identity(s *series) *identities.Identity {
+	if s.id != nil {
+		return s.id
+	}
 	key := labelled{*s.Name, s.Labels}
-	id, known := h.identities[key]
-	if !known {
+	if h.identities[key] == nil {
 		if h.identities == nil || len(h.identities) == mostIdentities {
-			h.identities = map[labelled]identities.Identity{}
+			h.identities = map[labelled]*identities.Identity{}
 		}
 		var shipped profile.Config
-		id = identities.Identify(s.Labels, s.Targeted, shipped, shipped.Of(s.Metric, int(s.OfLabels)))
-		h.identities[key] = id
+		h.identities[key] = new(identities.Identify(s.Labels, s.Targeted, shipped, shipped.Of(s.Metric, int(s.OfLabels))))
 	}
-	return id
+	s.id = h.identities[key]
+	return s.id
 }
 
 // succeeds reports whether a series may go on from an earlier. It began once that had ended, or is another poller's and has outlasted it.
@@ -160,17 +162,27 @@ func (h *shelf) dropStopped(l *line, now second, keptFor time.Duration) {
 			}
 		}
 		for _, s := range dead {
-			h.drop(s)
+			if !h.isLastWitness(s) {
+				h.drop(s)
+			}
 		}
 	}
 }
 
 // alike groups series by their metrics and their declared labels. Each group keeps their order.
-func (h *shelf) alike(all []*series) map[[2]string][]*series {
-	groups := map[[2]string][]*series{}
+func (h *shelf) alike(all []*series) (groups [][]*series) {
+	places, last := map[[2]string]int{}, [2]string{}
+	at := -1
 	for _, s := range all {
-		key := [2]string{s.Metric, string(h.identity(s).Part)}
-		groups[key] = append(groups[key], s)
+		if key := [2]string{s.Metric, string(h.identity(s).Part)}; at < 0 || key != last { // Most are like the one before.
+			var known bool
+			at, known = places[key]
+			if !known {
+				at, places[key], groups = len(groups), len(groups), append(groups, nil)
+			}
+			last = key
+		}
+		groups[at] = append(groups[at], s)
 	}
 	return groups
 }

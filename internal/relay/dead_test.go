@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"strconv"
 	"testing"
 	"time"
@@ -72,11 +73,14 @@ func TestAYearOfChurnCostsNoStateAndLittleRoom(t *testing.T) {
 		}
 		c.send("ifInErrors", fmt.Sprint("ifIndex=", day), steadyPolls...)
 		c.send("session", fmt.Sprint("id=", day), 1)
-		c.now += time.Duration(len(steadyPolls)) * time.Minute
-		c.pass(0)
+		pass := c.pass
+		if large := lines > 1000; large && day%30 != 0 { // It is then tidied once a day, or the year would take hours.
+			pass = func(d time.Duration) { c.now += d }
+		}
+		pass(time.Duration(len(steadyPolls)) * time.Minute)
 		resent := c.send("status", fmt.Sprint("pod=p", day), float64(day%2))
 		c.pass(0)
-		c.pass(24*time.Hour - time.Duration(len(steadyPolls))*time.Minute)
+		pass(24*time.Hour - time.Duration(len(steadyPolls))*time.Minute)
 		for _, s := range append(steady, resent) {
 			if s.line == nil {
 				t.Fatalf("on day %d it dropped %s{%s}", day, s.Metric, s.Labels)
@@ -85,8 +89,39 @@ func TestAYearOfChurnCostsNoStateAndLittleRoom(t *testing.T) {
 		if c.count > (mostTested+10)*len(c.names) {
 			t.Fatalf("on day %d it holds %d series", day, c.count)
 		}
+		if day%26 == 0 {
+			var memory runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&memory)
+			t.Logf("on day %d it holds %d series in %d MiB", day, c.count, memory.HeapAlloc>>20)
+		}
 	}
 	t.Logf("it holds %d series, and has evicted %d", c.count, c.evicted.Load())
+}
+
+func TestAStateIsReplacedOnlyIfItsPollsWere(t *testing.T) {
+	for _, wasPolled := range []bool{true, false} {
+		for _, sentAfter := range []time.Duration{0, 3 * stoppedFor} {
+			c := newCalendar(t, 1)
+			poll := func(labels string, lasts time.Duration) {
+				for range lasts / time.Minute {
+					c.send("errors", labels, 0)
+					c.pass(time.Minute)
+				}
+			}
+			old := c.send("link", "serial=A", 1, 2)
+			if wasPolled {
+				poll("serial=A", time.Hour)
+			}
+			c.pass(time.Hour)
+			poll("serial=B", sentAfter)
+			c.send("link", "serial=B", 1)
+			poll("serial=B", time.Hour)
+			if old.replaced != wasPolled || c.count != 3 {
+				t.Errorf("polled %t, sent after %v: replaced %t, among %d series", wasPolled, sentAfter, old.replaced, c.count)
+			}
+		}
+	}
 }
 
 func TestAStateStaysHoweverFullTheRelayIs(t *testing.T) {

@@ -42,6 +42,8 @@ type journal struct {
 	// synced is the place up to which all is on the disk or lost. lost is the last that was, and failure says why.
 	synced, lost uint64
 	failure      error
+	// added is the place of the last record so far, and saved that of the last which is known to be on the disk.
+	added, saved uint64
 	// ended is closed when the next round has, and began is when the present one did, if there is one.
 	ended chan struct{}
 	began time.Time
@@ -64,7 +66,7 @@ type files struct {
 }
 
 func (j *journal) add(kind recordKind, place uint64, chunk []byte) {
-	j.unwritten = appendRecord(j.unwritten, kind, place, chunk)
+	j.unwritten, j.added = appendRecord(j.unwritten, kind, place, chunk), place
 	signal(j.due)
 }
 
@@ -142,6 +144,7 @@ func (r *Relay) round(spare []byte) ([]byte, error) {
 		signal(j.due)
 	}
 	records, through, era, copied := j.unwritten, r.place, j.era, len(j.uncopied) == 0
+	added := j.added
 	j.unwritten, j.began = spare, time.Now()
 	r.mu.Unlock()
 
@@ -161,6 +164,8 @@ func (r *Relay) round(spare []byte) ([]byte, error) {
 	r.mu.Lock()
 	if err != nil {
 		r.loseLocked(err)
+	} else if len(records) > 0 {
+		j.saved = added
 	}
 	if j.era != era || !copied {
 		f.whole = time.Time{}

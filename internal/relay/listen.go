@@ -44,7 +44,7 @@ func (r *Relay) serveMembers(ctx context.Context) error {
 		if wanted := r.membersAddress(); wanted != address {
 			stop()
 			serving.Wait()
-			listener, err := net.Listen("tcp", wanted)
+			listener, err := r.config.Listen("tcp", wanted)
 			if err != nil {
 				return fmt.Errorf("listen for collectors: %w (change the relay's address in the table, or give --serve)", err)
 			}

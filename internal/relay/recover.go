@@ -38,7 +38,10 @@ func (r *Relay) openJournal() (*journal, error) {
 		}
 	}
 	j.synced = r.place
-	return j, err
+	if err != nil {
+		return nil, err
+	}
+	return j, r.dropCopy(&j.files)
 }
 
 // migrateJournal takes over a journal of 0.7.0, which lacks only some kinds of records.

@@ -34,11 +34,15 @@ type Config struct {
 	Seeds []string
 	// Data is the folder for its journal and its duty.
 	Data string
+	// Home, if set, is the folder with its key: see bookmark.go.
+	Home string
 	// Serve is where to listen for collectors. If it is empty, the relay takes the port that the cluster's table gives it.
 	Serve  string
 	Logger *slog.Logger
 	// Dial is a [net.Dialer]'s DialContext.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Listen, if set, stands in for [net.Listen].
+	Listen func(network, address string) (net.Listener, error)
 }
 
 // A Relay is a [feed.Sink], and safe for concurrent use.
@@ -65,6 +69,9 @@ type Relay struct {
 
 // New returns a relay with what its data folder holds.
 func New(config Config) (*Relay, error) {
+	if config.Listen == nil {
+		config.Listen = net.Listen
+	}
 	r := &Relay{config: config, asked: make(chan struct{}), adopted: make(chan struct{}, 1), rejected: make(chan struct{}, 1)}
 	r.lines, r.bases, r.lastNumber = map[string]*line{}, map[*series]float64{}, uint64(time.Now().UnixMicro())
 	r.evictionWarning.Interval = warnEvery
@@ -86,6 +93,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	group.Go(func() error { r.keepJournal(ctx); return nil })
 	group.Go(func() error { r.awaitFirstAnswer(ctx); return r.serveMembers(ctx) })
 	group.Go(func() error { r.keepTidy(ctx); return nil })
+	group.Go(func() error { r.keepBookmark(ctx); return nil })
 	return group.Wait()
 }
 

@@ -11,7 +11,8 @@ import (
 // A state that is sent on change takes new labels when its line's polled series do. A collector that saw the change knows that.
 // A new one would take the old series for another link, and alert for good on a fault that has ended under the new labels.
 //
-// So the relay marks a series as replaced once a later one has the labels that are polled now, in place of some that no longer are.
+// So the relay marks a series as replaced once a later one has the labels that are polled now, in place of some that were.
+// The polls under the old labels are the proof, since a dead link that never had any would look the same.
 // A member's config may tell the two apart, so it is not dropped until its successor has been replaced in turn.
 
 const (
@@ -43,18 +44,22 @@ func (h *shelf) reviewReplaced(l *line, now second) {
 }
 
 func (h *shelf) review(alike []*series, polls *polledLabels, now second) {
+	if !polls.shareNameWith(alike) { // That spares a line's sessions the comparison of all with all.
+		return
+	}
 	for _, next := range alike {
 		rest := h.identity(next).Rest
 		unpolled := polls.firstUnpolled(rest)
 		for _, old := range alike {
-			if old == next || !strings.Contains(string(old.Labels), unpolled) { // That spares a line's sessions the rest.
+			if old == next || !strings.Contains(string(old.Labels), unpolled) {
 				continue
 			}
 			from, to := h.identity(old).Rest, rest
+			witnessed := polls.hadAll(from, to)
 			if from == to { // They differ only in their pollers.
 				from, to = old.Labels, next.Labels
 			}
-			if old.replaced || !polls.changed(from, to) {
+			if old.replaced || !witnessed || !polls.changed(from, to) {
 				continue
 			}
 			if next.replaced && polls.firstUnpolled(next.Labels) == "" { // The polls have gone back to its labels.
@@ -101,17 +106,21 @@ func (s *series) addsNoValue(alike []*series) bool {
 	return true
 }
 
-// polledLabels says which labels a line's series are polled with now.
+// polledLabels says which labels a line's series are polled with now, and which were in those that have ended.
 type polledLabels struct {
-	series []*series
-	known  map[[2]string]bool
+	series, ended []*series
+	known         map[[2]string]bool
 }
 
 // pollsBeside returns those of a series' line, less its own metric.
 func pollsBeside(own *series, now second) *polledLabels {
 	polls := &polledLabels{known: map[[2]string]bool{}}
 	for _, s := range own.line.series {
-		if s.beats >= fewBeats && !s.overdue(now) && s.Metric != own.Metric {
+		switch {
+		case s.beats < fewBeats || s.Metric == own.Metric:
+		case s.overdue(now):
+			polls.ended = append(polls.ended, s)
+		default:
 			polls.series = append(polls.series, s)
 		}
 	}
@@ -125,6 +134,49 @@ func (p *polledLabels) have(name, value string) bool {
 		p.known[[2]string{name, value}] = has
 	}
 	return has
+}
+
+// shareNameWith reports whether any series is polled with a label, whatever its value, that one of some others has.
+func (p *polledLabels) shareNameWith(others []*series) bool {
+	var checked []string
+	for _, other := range others {
+		for name := range other.Labels.All() {
+			if slices.Contains(checked, name) {
+				continue
+			}
+			hasIt := func(s *series) bool { return s.Labels.Get(name) != "" }
+			if slices.ContainsFunc(p.series, hasIt) || slices.ContainsFunc(p.ended, hasIt) {
+				return true
+			}
+			checked = append(checked, name)
+		}
+	}
+	return false
+}
+
+// hadAll reports whether, in each label in which two sets differ, some series that has ended has the first's value.
+func (p *polledLabels) hadAll(from, to identities.Labels) bool {
+	for name := range (from + "," + to).All() {
+		old := from.Get(name)
+		if old != to.Get(name) && !slices.ContainsFunc(p.ended, func(s *series) bool { return s.Labels.Get(name) == old }) {
+			return false
+		}
+	}
+	return true
+}
+
+// isLastWitness reports whether a series that has stopped is all that shows that some state's label was polled.
+func (h *shelf) isLastWitness(s *series) bool {
+	for name, value := range s.Labels.All() {
+		needsIt := func(state *series) bool {
+			return !state.polled() && !state.replaced && h.identity(state).Rest.Get(name) == value
+		}
+		showsIt := func(other *series) bool { return other != s && other.polled() && other.Labels.Get(name) == value }
+		if !slices.ContainsFunc(s.line.series, showsIt) && slices.ContainsFunc(s.line.series, needsIt) {
+			return true
+		}
+	}
+	return false
 }
 
 // firstUnpolled returns one of some labels that no series has, with its value, or nothing.

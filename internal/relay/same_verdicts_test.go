@@ -168,8 +168,8 @@ func (p *plant) disturb() string {
 	return ""
 }
 
-// QUORVET_RELAY_SEEDS runs more seeds.
-func TestARelayChangesNoVerdict(t *testing.T) {
+// This is the quick and exact half of the guard, and audit/routes the whole. QUORVET_RELAY_SEEDS runs more seeds.
+func TestOneMemberBehindARelayGivesTheDirectVerdicts(t *testing.T) {
 	seeds, _ := strconv.ParseUint(os.Getenv("QUORVET_RELAY_SEEDS"), 10, 64)
 	for seed := range cmp.Or(seeds, 4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -264,23 +264,48 @@ func TestALineThatTheRelayHasNotHeardOfIsNotHealthy(t *testing.T) {
 	})
 }
 
-func TestKnownIssueACopyOfARelaysDataGivesANewCollectorOldStates(t *testing.T) {
-	member := ""
+// holdsOldState has a's link go down, and then puts back a copy of a relay's data from before. It reports whether the relay would give out the old state.
+func holdsOldState(t *testing.T, copiesHomeToo bool) (holds bool) {
 	synctest.Test(t, func(t *testing.T) {
-		p, saved := newPlant(t, 1), t.TempDir()
-		must.Do(os.CopyFS(saved, os.DirFS(p.data)))
+		p, data, home := newPlant(t, 1), t.TempDir(), t.TempDir()
+		hasState := func(line string) bool {
+			p.relay.mu.Lock()
+			defer p.relay.mu.Unlock()
+			return slices.ContainsFunc(p.relay.lines[line].series, func(s *series) bool { return s.Metric == "link_up" })
+		}
+		restart := func() {
+			p.stopRelay()
+			p.startRelay()
+		}
+		must.Do(os.CopyFS(data, os.DirFS(p.data)))
+		must.Do(os.CopyFS(home, os.DirFS(p.home)))
 		time.Sleep(time.Second)
 		p.flip("a")
-		p.stopMember()
-		p.stopRelay()
-		p.data, p.member = saved, newJudge(plantConfig)
-		p.startRelay()
-		p.startMember()
-		for range 15 {
-			p.at(3 * time.Second)
-			p.poll()
-			_, member = p.close()
+		restart()
+		if !hasState("a") {
+			t.Fatal("a plain restart lost the state")
 		}
+		p.data = data
+		if copiesHomeToo {
+			p.home = home
+		}
+		restart()
+		p.sendStates("b") // The journal then ends after the bookmark.
+		restart()
+		if !hasState("b") {
+			t.Error("a state that was sent again is lost")
+		}
+		holds = hasState("a")
 	})
-	knownbug.Shows(t, member[0] == '.', "a link that is down reads healthy: %s", member)
+	return holds
+}
+
+func TestACopyOfARelaysDataGivesNoOldStates(t *testing.T) {
+	if holdsOldState(t, false) {
+		t.Error("the relay has a link as up that is down")
+	}
+}
+
+func TestKnownIssueACopyOfARelaysWholeFolderGivesANewCollectorOldStates(t *testing.T) {
+	knownbug.Shows(t, holdsOldState(t, true), "the relay has a link as up that is down")
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/relayed"
+	identities "github.com/quorvet/quorvet/internal/collector/stream"
 )
 
 // Only a collector's config says which series are states that are sent on change. So a relay holds the last values of all,
@@ -43,6 +44,8 @@ type series struct {
 	relayed.Definition
 	number uint64
 	line   *line // nil once it is dropped
+	// id is nil until it is needed.
+	id *identities.Identity
 	held
 	pace
 	// loggedIn is the journal's era in which it was last defined there.

@@ -20,7 +20,7 @@ func (*Relay) MostSeries() int { return mostSeries }
 func (r *Relay) Take(samples []feed.Sample, _ bool, receipt *feed.Receipt) {
 	var counts [outcomeCount]int
 	var examples [outcomeCount]*feed.Sample
-	now := unixNow()
+	now := unixNow() // A write that waits for the lock is not dated later for that.
 	r.mu.Lock()
 	if receipt.Keep == nil {
 		receipt.Keep = r.keeper(r.place + 1)
@@ -56,7 +56,7 @@ func (r *Relay) takeLocked(sample *feed.Sample, receipt *feed.Receipt, now time.
 		}
 		return overflow
 	}
-	e := relayed.Entry{Series: s.number, At: dateOf(sample, receipt), Value: sample.Value, Word: sample.Word[:min(len(sample.Word), longestWord)]}
+	e := relayed.Entry{Series: s.number, At: dateOf(sample, receipt, now), Value: sample.Value, Word: sample.Word[:min(len(sample.Word), longestWord)]}
 	if s.Summed {
 		e.Value += r.bases[s]
 	}
@@ -73,10 +73,10 @@ func (r *Relay) takeLocked(sample *feed.Sample, receipt *feed.Receipt, now time.
 var earliest, latest = time.Unix(0, math.MinInt64), time.Unix(0, math.MaxInt64)
 
 // dateOf gives all of a write's samples that have no time the same one, also when it is sent again.
-func dateOf(sample *feed.Sample, receipt *feed.Receipt) int64 {
+func dateOf(sample *feed.Sample, receipt *feed.Receipt, now time.Duration) int64 {
 	switch {
 	case sample.Time.IsZero() && receipt.Dated.IsZero():
-		receipt.Dated = time.Now()
+		receipt.Dated = time.Unix(0, int64(now))
 		return receipt.Dated.UnixNano()
 	case sample.Time.IsZero():
 		return receipt.Dated.UnixNano()

@@ -37,7 +37,7 @@ type twins struct {
 	toDirect       http.Handler
 	lines          []string
 
-	data       string
+	data, home string
 	own        *identity.Credentials // the relay's
 	pin        principal.Pin
 	members    *identity.Credentials
@@ -51,7 +51,7 @@ type twins struct {
 }
 
 func newTwins(t *testing.T, config string, lines ...string) *twins {
-	tw := &twins{T: t, direct: newJudge(config), member: newJudge(config), data: t.TempDir(), calls: make(chan net.Conn)}
+	tw := &twins{T: t, direct: newJudge(config), member: newJudge(config), data: t.TempDir(), home: t.TempDir(), calls: make(chan net.Conn)}
 	mux := http.NewServeMux()
 	feed.Register(mux, feed.DefaultNaming(), tw.direct)
 	tw.toDirect = mux
@@ -138,10 +138,10 @@ func runUntilStopped(jobs ...func(context.Context)) (stop func()) {
 
 func (tw *twins) startRelay() {
 	time.Sleep(time.Millisecond) // Each run numbers its series from the time of its start.
-	r := must.Get(New(Config{Credentials: tw.own, Data: tw.data, Logger: slog.New(slog.DiscardHandler)}))
+	r := must.Get(New(Config{Credentials: tw.own, Data: tw.data, Home: tw.home, Logger: slog.New(slog.DiscardHandler)}))
 	r.journal.files.sync = func(*os.File) error { return nil }
 	tw.relay, tw.toRelay = r, r.Handler(collector.Feeds{Naming: feed.DefaultNaming()})
-	tw.stopRelay = runUntilStopped(r.keepJournal, r.keepTidy, func(ctx context.Context) { r.accept(ctx, pipeListener{calls: tw.calls, closed: ctx.Done()}) })
+	tw.stopRelay = runUntilStopped(r.keepJournal, r.keepTidy, r.keepBookmark, func(ctx context.Context) { r.accept(ctx, pipeListener{calls: tw.calls, closed: ctx.Done()}) })
 }
 
 // startMember keeps the member's test, as saved baselines would.

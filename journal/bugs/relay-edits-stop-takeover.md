@@ -11,6 +11,6 @@ This covers relay-edits-stop-takeover, relay-edits-drop-deltas, relay-reconnect-
 **Fix.** [The series outlast the connections](../relay-holds-what-is-alive.md), and held values only confirm what the test has. A relay's totals go on across its restart.
 A state that has been replaced stays so through further changes of labels, and through a repeated write.
 
-**Test.** `TestARelayChangesNoVerdict`.
+**Test.** `TestOneMemberBehindARelayGivesTheDirectVerdicts`.
 
 **Cost.** A member keeps 16 more bytes for each series. The stream has two more kinds of frame, which only new members ask for.

@@ -10,6 +10,6 @@ This is relay-repeated-write-replaces-state.
 
 **Fix.** It never gives up the newest by its own time. A repeat changes nothing, and any other backdated value still raises doubt. One that was malformed or far in the future goes with the next sample.
 
-**Tests.** `TestTheNewestSampleIsHeldWhateverComesAfterIt` and `TestARelayChangesNoVerdict`.
+**Tests.** `TestTheNewestSampleIsHeldWhateverComesAfterIt` and `TestOneMemberBehindARelayGivesTheDirectVerdicts`.
 
 **Cost.** See [the cost of a sample](relay-large-relay-forgets-states.md).

@@ -63,7 +63,7 @@ func (d *Detector) SurveyInto(all []Series, line int) []Series {
 	all = slices.Grow(all[:0], len(d.index[line].refs))
 	for _, r := range d.index[line].refs {
 		m, s, o := d.at(r)
-		if s.Reader.LastTime == 0 || m.config.Measures == profile.Cause {
+		if s.Reader.LastTime == 0 || m.config.Measures == profile.Cause || o.rare().Replaced {
 			continue
 		}
 		one := Series{Name: s.name(m), Last: time.Unix(0, s.Reader.LastTime), Interval: cmp.Or(time.Duration(s.Reader.Interval), window), d: d, m: m, slot: r.slot}

@@ -115,6 +115,20 @@ func (d *Detector) unmark(line int, st *Stream) {
 	}
 }
 
+// unmarkSource is for a series that gets another source. The last will send no sample that could clear its mark.
+func (d *Detector) unmarkSource(r ref) {
+	m, o := d.bound(r)
+	name := d.lines[o.Line]
+	if len(d.marks[name]) == 0 {
+		return
+	}
+	d.marks[name] = slices.DeleteFunc(d.marks[name], func(k mark) bool {
+		id := stream.Identify(k.Labels, false, d.config, m.config)
+		return k.Metric == m.name && id.Part == o.Source.Part && id.Rest == o.Source.Rest
+	})
+	d.forecast.void(int(o.Line))
+}
+
 // markOf returns one that a line has in a window with some end, or nil.
 func (d *Detector) markOf(line int, end int64) *mark {
 	marks := d.marks[d.lines[line]]

@@ -14,7 +14,7 @@ import (
 func (d *Detector) RecheckStates(line int) {
 	for _, r := range d.index[line].refs {
 		if m, o := d.bound(r); m.config.OnChange && !o.stoppedBy(d.present()) {
-			o.editRare().Unknown = true
+			o.editRare().Unknown, o.editRare().held = true, notHeld
 		}
 	}
 	d.forecast.void(line)
@@ -24,12 +24,14 @@ func (d *Detector) RecheckStates(line int) {
 // A stream that seems to have been replaced gets no series of its own beside its successor's. It shows only whether that link has worked.
 func (d *Detector) Recall(line int, st *Stream, s Sample, replaced bool) Outcome {
 	s.held = true
-	if !replaced {
-		return d.Take(line, st, s)
+	heir, found := ref{}, false
+	if replaced {
+		heir, found = d.successorOf(line, st)
 	}
-	heir, found := d.successorOf(line, st)
 	if !found {
-		return d.Take(line, st, s)
+		result := d.Take(line, st, s)
+		d.noteHeld(st, replaced)
+		return result
 	}
 	at, refusal := nanoseconds(s.Time)
 	isValue := !st.InLabel()
@@ -40,6 +42,27 @@ func (d *Detector) Recall(line int, st *Stream, s Sample, replaced bool) Outcome
 		d.noteWorked(heir, stream.Sample{Time: at, Value: s.Value})
 	}
 	return Late
+}
+
+// A holding is what a relay has last said of a state's streams.
+type holding uint8
+
+const (
+	notHeld holding = iota
+	heldReplaced
+	// heldCurrent says that one of them is not replaced. Others may be, as those of an earlier poller.
+	heldCurrent
+)
+
+func (d *Detector) noteHeld(st *Stream, replaced bool) {
+	if st.generation != d.generation || st.refusal != Taken {
+		return
+	}
+	if _, o := d.bound(st.ref); !replaced {
+		o.editRare().held = heldCurrent
+	} else if o.rare().held == notHeld {
+		o.editRare().held = heldReplaced
+	}
 }
 
 // successorOf returns the newest series with the declared labels of a stream that has none itself.

@@ -61,6 +61,11 @@ type rarities struct {
 	Replaced, Rivalled bool
 	// OnlyReadBack says that the collector was not there when the state was sent, nor when any sibling began.
 	OnlyReadBack bool
+	// held is its relay's word. revived says that it was replaced until it was sent again, and has yet to get its name back.
+	held    holding
+	revived bool
+	// deniedAt is the time before which the source's samples cannot pass the line, since a rival has found it down.
+	deniedAt int64
 	// Summed says that the series has been added up from deltas.
 	Summed bool
 	// swapped says that it may have changed numbers with a sibling: see series_renumber.go.
@@ -267,14 +272,23 @@ func (d *Detector) telling(group []ref) []string {
 }
 
 // rename gives the series of a group their selectors, which depend only on their labels.
+// A state that has been replaced has no say, since a collector that came later may never hear of it.
 func (d *Detector) rename(line int, id MetricID, part stream.Labels) {
 	group := d.group(line, id, part)
-	telling := d.telling(group)
+	tellingAll := d.telling(group)
+	telling := tellingAll
+	if slices.ContainsFunc(group, d.isReplaced) {
+		telling = d.telling(slices.DeleteFunc(slices.Clone(group), d.isReplaced))
+	}
 	if len(group) > 1 { // A rival of one may now be another's.
 		d.generation++
 	}
 	for _, r := range group {
 		m, o := d.bound(r)
-		m.series.rename(r.slot, o.Source.Selector(telling))
+		if d.isReplaced(r) {
+			m.series.rename(r.slot, o.Source.Selector(tellingAll))
+		} else {
+			m.series.rename(r.slot, o.Source.Selector(telling))
+		}
 	}
 }

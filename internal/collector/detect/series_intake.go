@@ -108,6 +108,10 @@ func (d *Detector) Take(line int, st *Stream, s Sample) Outcome {
 		}
 		return Taken
 	}
+	if s.Freshness == stream.Bygone {
+		d.noteOldPoll(line, st, at)
+		return Late
+	}
 	if !st.begun {
 		d.begin(st)
 	}
@@ -148,6 +152,7 @@ func (d *Detector) takeOwn(line int, st *Stream, s Sample) Outcome {
 		d.noteSkipped(line, st, at)
 		if !s.held && refusal == Taken {
 			d.takeSkipped(line, st, s, at)
+			d.noteOldPoll(line, st, at)
 		}
 		return Late
 	}
@@ -189,6 +194,7 @@ func (d *Detector) admit(line int, st *Stream, one stream.Sample, s Sample, refu
 			d.noteWorked(st.ref, one)
 		}
 		d.noteLateLife(st.ref, one)
+		d.noteOldPoll(line, st, one.Time)
 		return Late
 	}
 	if st.Sum != nil {
@@ -392,6 +398,10 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	}
 	m, s, o := d.view(st.ref)
 	interval, replica := time.Duration(min(s.Reader.Interval, float32(longestPeriod))), st.id.Rest == o.Source.Rest
+	if !replica {
+		d.notePolledAs(int(o.Line), o.Source.Rest, o.Source.Newest.Time)
+		d.notePolledAs(int(o.Line), st.id.Rest, one.Time)
+	}
 	if !replica && o.Source.TakesTurns(&odd.rival, one) && d.mayTakeTurn(st.ref, odd.rival.Held, one.Value) {
 		odd.rival.Hold(one, arrived)
 		return d.feedHeld(st)
@@ -430,12 +440,28 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	case trusted && (replica || !s.unlike(m, one.Value, o.Source.Newest.Value) && !(m.limited() && m.pastLimit(one.Value) > 0)):
 		o.editRare().standsUntil = one.Time + int64(interval+interval/2)
 	}
+	if overdue := one.Time-o.Source.Newest.Time > int64(interval+interval/2); overdue && d.findsLinkDown(st, one.Value) {
+		o.editRare().deniedAt = one.Time - int64(interval+interval/2)
+	}
 	o.editRare().untestedUntil = one.Time + 2*(int64(interval)+d.buffer.length)
 	d.forecast.void(int(o.Line))
 	if !trusted {
 		return Untrusted
 	}
 	return Standby
+}
+
+// findsLinkDown reports whether a rival's poller says that a link is down, in this sample or in a state under the labels that it brings.
+// A backlog has the source's last polls too, and they must not pass the line while the rival waits to take over.
+func (d *Detector) findsLinkDown(st *Stream, value float64) bool {
+	m, o := d.bound(st.ref)
+	if m.role == linkState && m.failure(value) > 0 {
+		return true
+	}
+	return st.id.Rest != o.Source.Rest && slices.ContainsFunc(d.index[o.Line].refs, func(r ref) bool {
+		state, its := d.bound(r)
+		return its.sibling && its.onChange(state) && its.Source.Rest == st.id.Rest && state.role == linkState && state.failure(its.Source.Newest.Value) > 0
+	})
 }
 
 // unlike reports whether two pollers' readings are so far apart that the series' baseline cannot serve both.
@@ -460,6 +486,7 @@ func (d *Detector) takeOver(st *Stream) Outcome {
 	if st.id.Rest != o.Source.Rest && s.Reader.Interval > 0 {
 		o.Source.Former = o.Source.Identity
 	}
+	d.unmarkSource(st.ref)
 	odd.rival.Held = slices.DeleteFunc(odd.rival.Held, func(one stream.Sample) bool { return one.Time <= o.Source.Newest.Time })
 	o.Source.Identity, o.Unlike, s.Reader.SwitchedAt = st.id, 0, o.Source.Newest.Time+1
 	d.rename(int(o.Line), MetricID(st.ref.metric), st.id.Part)

@@ -10,7 +10,8 @@ import (
 
 // A state that is sent on change never stops, so its own samples cannot show whether a series under other labels
 // replaces it or runs beside it. Its line's polled metrics can: it is replaced once one of them has had the same change of labels.
-// A collector that reads old states back has not seen that change. For those alone it goes by the labels that are polled now, as a relay does.
+// A collector that was not there learns of that change from the old polls in Kafka, or from its relay.
+// The labels that are polled now prove nothing by themselves, since a dead link may never have had counters. They only make the line blind.
 
 // lastWord is how far apart the words of one event may come: an old modem's last and a new one's first, or the states that begin a subscription.
 const lastWord = int64(5 * time.Second)
@@ -18,10 +19,11 @@ const lastWord = int64(5 * time.Second)
 // reviewReplaced follows each window, for such a state that has siblings.
 func (d *Detector) reviewReplaced(r ref, siblings []ref) {
 	m, o := d.bound(r)
-	heir := slices.IndexFunc(siblings, func(other ref) bool {
-		its := &m.bindings[other.slot]
-		return other != r && its.Source.Part == o.Source.Part && (d.sawRelabelling(r, its) || d.seemsReplaced(r, its))
-	})
+	if o.rare().revived {
+		o.editRare().revived = false
+		d.rename(int(o.Line), MetricID(r.metric), o.Source.Part)
+	}
+	heir := slices.IndexFunc(siblings, func(other ref) bool { return d.replaces(other, r) })
 	if heir < 0 && o.rare().Replaced && d.staysReplaced(r, siblings) {
 		return
 	}
@@ -29,24 +31,71 @@ func (d *Detector) reviewReplaced(r ref, siblings []ref) {
 	if (heir >= 0) == o.rare().Replaced {
 		return
 	}
-	if o.editRare().Replaced = heir >= 0; heir < 0 {
+	o.editRare().Replaced = heir >= 0
+	d.rename(int(o.Line), MetricID(r.metric), o.Source.Part)
+	if heir < 0 {
 		return
 	}
-	s, next := m.at(r.slot), m.at(siblings[heir].slot)
-	if s.Reach >= justReached { // So a link that is down under its new labels is no unused port.
-		next.Reach = reached
-	}
+	s := m.at(r.slot)
 	reach := s.Reach
 	s.forget()
-	if s.Retired = true; o.rare().OnlyReadBack { // It may be another link after all, and must alert if it is sent as down again.
-		s.Reach = reach
+	s.Retired, s.Reach = true, reach // It must alert if it is sent as down again.
+	if reach >= justReached {
+		d.bequeathReach(r, siblings)
 	}
+}
+
+// MayBeRelabelling reports whether a line's state has a new sibling, and its polls have yet to show whether that replaces it.
+// The two have names meanwhile that no later collector would give them, so the cluster must not remember those.
+func (d *Detector) MayBeRelabelling(line int) bool {
+	const showsWithin = 4 // polls
+	d.Learn()
+	var began, latest int64
+	for _, r := range d.index[line].refs {
+		m, o := d.bound(r)
+		if o.sibling && o.onChange(m) && o.Source.Rest != "" && !o.rare().Replaced {
+			began = max(began, o.Began)
+		}
+		latest = max(latest, m.series.lastTime(int(r.slot)))
+	}
+	return began != 0 && slices.ContainsFunc(d.index[line].refs, func(r ref) bool {
+		m, o := d.bound(r)
+		awaited := float32(latest-began) <= showsWithin*m.series.interval(r.slot)+float32(d.buffer.length)
+		return !o.onChange(m) && m.series.lastTime(int(r.slot)) < began && awaited
+	})
+}
+
+func (d *Detector) isReplaced(r ref) bool {
+	_, o := d.bound(r)
+	return o.rare().Replaced
+}
+
+// bequeathReach says that a link has worked to all that go on from it, so that one which is down under its latest labels is no unused port.
+func (d *Detector) bequeathReach(r ref, siblings []ref) {
+	m, o := d.bound(r)
+	for heirs, done := []ref{r}, 0; done < len(heirs); done++ {
+		for _, other := range siblings {
+			if !slices.Contains(heirs, other) && d.replaces(other, heirs[done]) {
+				heirs = append(heirs, other)
+				m.at(other.slot).inheritReach()
+				d.verdicts.wake(o.Line)
+			}
+		}
+	}
+}
+
+// inheritReach is for a link that turns out to have worked. A verdict that it got as an unused port no longer stands.
+func (s *series) inheritReach() {
+	if s.Reach == unreached {
+		s.Until = s.Reader.LastTime
+	}
+	s.Reach = reached
 }
 
 // awaitsReview reports whether a state was read back in the window with some start, and is about to be found replaced or rivalled.
 // To test it first would raise an alert for a fault that may have ended long ago.
 func (d *Detector) awaitsReview(r ref, start int64) bool {
-	m, o := d.bound(r)
+	_, o := d.bound(r)
 	if !o.sibling || o.Source.Newest.Time >= start {
 		return false
 	}
@@ -54,10 +103,25 @@ func (d *Detector) awaitsReview(r ref, start int64) bool {
 		return false
 	}
 	siblings, _ := d.siblings(int(o.Line), MetricID(r.metric))
-	return d.rivalled(r, siblings) || slices.ContainsFunc(siblings, func(other ref) bool {
-		its := &m.bindings[other.slot]
-		return other != r && its.Source.Part == o.Source.Part && d.seemsReplaced(r, its)
-	})
+	return d.rivalled(r, siblings) || slices.ContainsFunc(siblings, func(other ref) bool { return d.replaces(other, r) })
+}
+
+// downUntested reports whether a link with siblings has no verdict, though it has worked and its last word is down.
+// A review withholds it, or has only just found that it goes on from one that worked.
+func (s *series) downUntested(m *metric, o *binding) bool {
+	needed := o.sibling && o.onChange(m) && !s.Retired && s.Reach >= justReached
+	return needed && m.role == linkState && m.failure(o.Source.Newest.Value) > 0
+}
+
+// replaces reports whether a state goes on as a sibling.
+func (d *Detector) replaces(sibling, r ref) bool {
+	m, o := d.bound(r)
+	its := &m.bindings[sibling.slot]
+	if sibling == r || its.Source.Part != o.Source.Part {
+		return false
+	}
+	relaySaysSo := o.rare().held == heldReplaced && its.rare().held == heldCurrent
+	return relaySaysSo || d.sawRelabelling(r, its) || d.wasRelabelled(r, its)
 }
 
 // sawRelabelling reports whether another metric of a state's line has gone from its labels to a sibling's.
@@ -69,22 +133,37 @@ func (d *Detector) sawRelabelling(r ref, sibling *binding) bool {
 	})
 }
 
-// seemsReplaced reports whether a failed state that was read back has a successor: a sibling that began well after it, and about
-// when it ended or later. Had the two run side by side, they would be two links, and one that is down may well have no counters.
-// A state that is up is never guessed to be replaced. It does no harm, and must alert if it fails.
-func (d *Detector) seemsReplaced(r ref, sibling *binding) bool {
+// wasRelabelled is sawRelabelling for a change that no series has had in one step. In each label in which the two states differ,
+// the polls with the first's value must have ended before those with the sibling's began. Had they run side by side, they would be two links.
+func (d *Detector) wasRelabelled(r ref, sibling *binding) bool {
 	m, o := d.bound(r)
-	isUp := m.role == linkState && m.failure(o.Source.Newest.Value) == 0
-	follows := sibling.earliest() > o.earliest()+lastWord && sibling.earliest() >= o.Source.Newest.Time-lastWord
-	return !isUp && follows && d.pollsOnlySibling(r, sibling)
+	from, to := o.Source.Rest, sibling.Source.Rest
+	if from == to || !o.onChange(m) || sibling.earliest() < o.Source.Newest.Time-lastWord {
+		return false
+	}
+	for name := range (from + "," + to).All() {
+		old, now := from.Get(name), to.Get(name)
+		if old == now {
+			continue
+		}
+		before, after := d.wasPolledWith(r, name, old), d.wasPolledWith(r, name, now)
+		ended := before != never && !d.polledWith(r, name, old)
+		followed := after.first > before.last && (after != never || d.polledWith(r, name, now))
+		if !ended || !followed {
+			return false
+		}
+	}
+	return true
 }
 
 // mayBeReplaced reports whether a sibling that could be the successor of a state that was read back contradicts it.
+// It began when that one ended or later, or else well after it and at about its end.
 func (d *Detector) mayBeReplaced(r, sibling ref) bool {
 	m, o := d.bound(r)
 	its := &m.bindings[sibling.slot]
-	follows := sibling != r && its.Source.Part == o.Source.Part && its.earliest() >= o.Source.Newest.Time
-	return follows && d.pollsOnlySibling(r, its) && d.contradicts(r, sibling)
+	began, ended := its.earliest(), o.Source.Newest.Time
+	follows := began >= ended || began >= ended-lastWord && began > o.earliest()+lastWord
+	return sibling != r && its.Source.Part == o.Source.Part && follows && d.pollsOnlySibling(r, its) && d.contradicts(r, sibling)
 }
 
 // earliest returns the time of a state's oldest known sample. One that is old when it comes begins in the window that is open then.
@@ -114,7 +193,9 @@ func (d *Detector) noteReadBack(r ref, first bool, freshness stream.Freshness) {
 		o.editRare().OnlyReadBack = o.rare().OnlyReadBack || first
 		return
 	}
-	o.editRare().OnlyReadBack, o.editRare().Replaced = false, false
+	own := o.editRare()
+	own.revived = own.revived || own.Replaced
+	own.OnlyReadBack, own.Replaced, own.held = false, false, heldCurrent
 	if !first || !o.sibling {
 		return
 	}
@@ -124,16 +205,6 @@ func (d *Detector) noteReadBack(r ref, first bool, freshness stream.Freshness) {
 			its.editRare().OnlyReadBack = false
 		}
 	}
-}
-
-// polledWith reports whether some polled metric of a state's line has a label with some value.
-func (d *Detector) polledWith(r ref, name, value string) bool {
-	_, o := d.bound(r)
-	return slices.ContainsFunc(d.index[o.Line].refs, func(polled ref) bool {
-		m, s, witness := d.view(polled)
-		isPolled := polled.metric != r.metric && witness.Claimed && !witness.onChange(m) && !s.Retired
-		return isPolled && cmp.Or(witness.Source.Rest.Get(name), witness.Source.Part.Get(name)) == value
-	})
 }
 
 // staysReplaced is for when the polled metrics have gone on to yet other labels. The state is not revived until it is sent again, or they return to its own.
@@ -183,7 +254,8 @@ func (d *Detector) contradicts(r, last ref) bool {
 		return false
 	}
 	if m.role == linkState && m.failure(o.Source.Newest.Value) > 0 {
-		return m.failure(its.Source.Newest.Value) == 0
+		worked := m.at(last.slot).Reach >= justReached // Its own failure must not bring back the other's cause.
+		return worked || m.failure(its.Source.Newest.Value) == 0
 	}
 	return m.at(last.slot).Reach == unreached
 }

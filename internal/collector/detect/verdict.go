@@ -133,6 +133,9 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 	if o.leftZero() && !s.Retired {
 		to.object(leftZero, id)
 	}
+	if o.denied() {
+		to.object(standbyComing, id)
+	}
 	if !current {
 		to.noteStopped(id, m, s, end)
 		return

@@ -176,6 +176,8 @@ func (s *series) objectionOnceStopped(m *metric, o *binding, end int64) reason {
 	switch {
 	case s.HeldSince != 0:
 		return stoppedFaulty
+	case s.downUntested(m, o):
+		return tooEarly
 	case standby && o.Unlike >= unlikeFrom:
 		return standbyDiffers
 	case s.missed(m, o, end) && !o.sibling && m.due:

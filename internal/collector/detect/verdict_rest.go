@@ -28,8 +28,11 @@ func (s *series) restsUntil(m *metric, o *binding, end int64) int64 {
 
 // questioned reports whether a binding has a say in its series' verdict. That can begin and end with no sample.
 func (o *binding) questioned() bool {
-	return o.Rare != nil && (o.unsure() || o.Rare.swapped || o.Rare.UpAtZero)
+	return o.Rare != nil && (o.unsure() || o.Rare.swapped || o.Rare.UpAtZero || o.denied())
 }
+
+// denied reports whether a rival has found the line down, well after the source's last sample.
+func (o *binding) denied() bool { return o.rare().deniedAt > o.Source.Newest.Time }
 
 // wake ends a line's rest.
 func (v *verdicts) wake(line int32) {

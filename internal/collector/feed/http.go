@@ -35,6 +35,7 @@ type receiver struct {
 	turns       turns
 	workspaces  workspaces
 	unconfirmed unconfirmed
+	queues      queues
 
 	parsing sync.Mutex // Bodies are read side by side, and parsed in turn.
 	batch   batch
@@ -120,7 +121,11 @@ func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *
 			this.parsed = parse(body, b)
 		})
 	}
-	if failure := this.save(); failure != nil {
+	failure := rc.queues.saveInTime(from, &this, len(body))
+	if errors.Is(failure, errFallingBehind) {
+		return this, failure
+	}
+	if failure != nil {
 		underWay := errors.Is(failure, ErrSlowDisk)
 		if this.futile(underWay) {
 			return this, &refusal{http.StatusBadRequest, fmt.Sprintf("the samples are tested, but cannot be saved (%v): do not retry", failure)}

@@ -34,6 +34,9 @@ type freshFilter struct {
 	paused     time.Duration
 	own, all   int64 // samples
 	superseded int   // stale states that newer ones have displaced
+	// These are of the last poll that was read in the past.
+	bygone   feed.Subject
+	bygoneAt time.Time
 }
 
 func (f *freshFilter) Ready() bool { return f.host.Ready() }
@@ -147,11 +150,17 @@ func (f *freshFilter) siftPresent(s *feed.Sample, at *point, now time.Time) (due
 
 // siftOld is siftPresent for the backlog and the past. The host tests no other metrics of the backlog than states.
 // But it needs to know which it has missed, and any may be a cause that is sent once, or the life that ends one.
+// The polls of the past show only whether a state has been replaced.
 func (f *freshFilter) siftOld(s *feed.Sample, here *carried, now time.Time) (due bool) {
 	own := f.streams.find(here.line, s.Series)
 	if s.Freshness = stream.ReadBack; !f.isState(s.Series, own) {
 		here.Mixed = true
-		return f.part == theBacklog && s.Time.Before(now)
+		if f.part == theBacklog {
+			return s.Time.Before(now)
+		}
+		repeats := f.bygone == *s.Subject && f.bygoneAt.Equal(s.Time) // A point's fields all say the same.
+		s.Freshness, f.bygone, f.bygoneAt = stream.Bygone, *s.Subject, s.Time
+		return !repeats
 	}
 	isNewcomer := f.part == thePast && !f.partition.reading.tellsOf(s.Line, &f.scope)
 	if isNewcomer || !f.mayHoldNode(f.number, here.line.MovedTo) || !f.noteState(s, now) {

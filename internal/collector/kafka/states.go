@@ -70,6 +70,9 @@ func (o oldStates) deliver(host Host, p *partition, due func(line string) bool) 
 			}
 			if here := p.Lines[name.line]; here != nil {
 				t := here.tailOf(name.streamName)
+				if here.overtook(&samples[0]) {
+					samples[0].Freshness = stream.ReadBack
+				}
 				samples = here.appendIfGarbled(t.appendIfBackdated(samples), t)
 			}
 			host.Take(samples, false, new(feed.Receipt))

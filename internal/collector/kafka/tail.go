@@ -36,6 +36,17 @@ func (t *tail) note(s *feed.Sample, now time.Time) {
 	}
 }
 
+// overtook reports whether a later record has given an old state under other labels, such as another poller's.
+// The host may have had that one first, and would take this for a change that is backdated.
+func (c *carried) overtook(s *feed.Sample) bool {
+	for _, t := range c.Tails {
+		if t.last != nil && t.last.Metric == s.Metric && t.last.Offset > s.Offset && t.last.Time.After(s.Time) {
+			return true
+		}
+	}
+	return false
+}
+
 // appendIfBackdated adds the last sample if it is not the newest, so that the host learns in which order the two were sent.
 func (t *tail) appendIfBackdated(samples []feed.Sample) []feed.Sample {
 	if t.last == nil || t.last.Time.UnixNano() >= t.Newest {

@@ -45,6 +45,14 @@ func (m *Memory) offer(position int, name string) (anchors []anchor.Anchor, ok b
 	return anchor.Sort(anchors), true
 }
 
+// settledOffer is offer, unless the line's series may be about to change their names.
+func (m *Memory) settledOffer(position int, name string) (anchors []anchor.Anchor, ok bool) {
+	if m.detector.MayBeRelabelling(position) {
+		return nil, false
+	}
+	return m.offer(position, name)
+}
+
 // qualify returns the offer of a series that is being checked, given what the collector has learnt of it.
 func (c *check) qualify(l *line, s detect.Series, learnt anchor.Anchor) anchor.Anchor {
 	switch {
@@ -71,7 +79,7 @@ func (c *check) passOn(l *line, own anchor.Marks) anchor.Anchor {
 // Offer adds the anchors of a line to the answer to a poll, under some number. It reports false if they do not fit in so many bytes.
 func (m *Memory) Offer(pack *anchor.Pack, most int, number uint32, position int) (fits bool) {
 	name := m.detector.Lines()[position]
-	anchors, ok := m.offer(position, name)
+	anchors, ok := m.settledOffer(position, name)
 	if ok && !pack.Add(anchor.Line{Number: number, Anchors: anchors}, most) {
 		return false
 	}
@@ -97,11 +105,11 @@ func (m *Memory) Moved(window int64, position int) bool {
 	if stirred := m.detector.Stirred(position); own && !stirred && m.unmoved[position] == turn {
 		return false
 	}
-	anchors, ok := m.offer(position, name)
+	anchors, ok := m.settledOffer(position, name)
 	m.before, _ = m.names.ReadInto(m.before, m.offered[name]) // There is none before the first offer.
 	moved := ok && (anchor.AnyMoved(m.before, anchors) || slices.ContainsFunc(anchors, func(a anchor.Anchor) bool { return a.Has(anchor.Unchecked) }))
 	m.unmoved[position] = 0
-	if own && !moved {
+	if own && ok && !moved {
 		m.unmoved[position] = turn
 	}
 	return moved

@@ -71,6 +71,8 @@ type known struct {
 	feed.Series
 	// held says that the relay has listed it in the present connection's opening.
 	held bool
+	// replaced is what the relay last said of it.
+	replaced bool
 }
 
 func (k *known) size() int { return definitionBytes + len(k.Line) + len(k.Labels) + len(k.Metric) }

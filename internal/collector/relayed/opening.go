@@ -169,8 +169,8 @@ func (in *intake) restore() {
 	byLine := map[string][]*heldState{}
 	for series, state := range o.states {
 		byLine[series.Line] = append(byLine[series.Line], state)
-		if series.had != state.last {
-			differing[series.Line], series.had = true, state.last
+		if series.had != state.last || series.replaced != state.replaced {
+			differing[series.Line], series.had, series.replaced = true, state.last, state.replaced
 		}
 	}
 	in.restoreStates(slices.Sorted(maps.Keys(differing)), byLine)
