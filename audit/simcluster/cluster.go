@@ -94,24 +94,35 @@ func RunHere(t *testing.T, config Config, test func(*testing.T, *Cluster)) {
 	t.Helper()
 	dir := filepath.Join(t.TempDir(), "cluster")
 	synctest.Test(t, func(t *testing.T) {
-		life, end := context.WithCancel(context.Background())
-		c := &Cluster{Dir: dir, t: t, life: life}
-		c.found(config)
-		defer func() {
-			for _, a := range c.Aggregators {
-				a.Kill()
-			}
-			end()
-			c.Network.Close()
-			c.running.Wait()
-			time.Sleep(10 * time.Minute) // Time stops with this goroutine, and others may still await a timeout.
-		}()
-		for _, a := range c.Aggregators {
-			a.Start()
-		}
-		c.Await("every aggregator to serve", c.Whole)
-		test(t, c)
+		defer time.Sleep(10 * time.Minute) // Time stops with this goroutine, and others may still await a timeout.
+		runIn(t, dir, config, func(c *Cluster) { test(t, c) })
 	})
+}
+
+// Beside runs another cluster for as long as test does. It has the same clock, and a network of its own.
+func (c *Cluster) Beside(config Config, test func(*Cluster)) {
+	c.t.Helper()
+	runIn(c.t, c.Dir+"-beside", config, test)
+}
+
+func runIn(t *testing.T, dir string, config Config, test func(*Cluster)) {
+	t.Helper()
+	life, end := context.WithCancel(context.Background())
+	c := &Cluster{Dir: dir, t: t, life: life}
+	c.found(config)
+	defer func() {
+		for _, a := range c.Aggregators {
+			a.Kill()
+		}
+		end()
+		c.Network.Close()
+		c.running.Wait()
+	}()
+	for _, a := range c.Aggregators {
+		a.Start()
+	}
+	c.Await("every aggregator to serve", c.Whole)
+	test(c)
 }
 
 func (c *Cluster) found(config Config) {
