@@ -21,16 +21,23 @@ func (s Sites) Spread(aggregators []uint64) []uint64 {
 	if len(s) == 0 {
 		return aggregators
 	}
-	spread := make([]uint64, 0, len(aggregators))
-	for waiting := slices.Clone(aggregators); len(waiting) > 0; {
-		var served []string
-		waiting = slices.DeleteFunc(waiting, func(id uint64) bool {
-			if s[id] != "" && slices.Contains(served, s[id]) {
-				return false
-			}
-			spread, served = append(spread, id), append(served, s[id])
-			return true
-		})
+	// An aggregator's round is the number of those before it at its site.
+	rounds, starts := make([]int, len(aggregators)), make([]int, len(aggregators)+1)
+	seen := make(map[string]int, 8)
+	for i, id := range aggregators {
+		if site := s[id]; site != "" {
+			rounds[i] = seen[site]
+			seen[site]++
+		}
+		starts[rounds[i]+1]++
+	}
+	for round := range len(aggregators) {
+		starts[round+1] += starts[round]
+	}
+	spread := make([]uint64, len(aggregators))
+	for i, id := range aggregators {
+		spread[starts[rounds[i]]] = id
+		starts[rounds[i]]++
 	}
 	return spread
 }

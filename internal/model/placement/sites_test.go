@@ -2,7 +2,9 @@ package placement
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 )
 
@@ -38,5 +40,32 @@ func TestOwnersAreAtDifferentSitesAndShareTheLoad(t *testing.T) {
 func TestAnAggregatorWithoutASiteSharesItWithNone(t *testing.T) {
 	if got := (Sites{1: "a", 2: "a"}).Spread([]uint64{1, 2, 3, 4}); !slices.Equal(got, []uint64{1, 3, 4, 2}) {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestSpreadServesEachSiteInTurn(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 500 {
+		sites, waiting := Sites{}, []uint64{}
+		for _, id := range random.Perm(random.IntN(50)) {
+			waiting = append(waiting, uint64(id))
+			if site := random.IntN(1 + random.IntN(12)); site > 0 {
+				sites[uint64(id)] = strconv.Itoa(site)
+			}
+		}
+		got, want := slices.Clone(sites.Spread(waiting)), []uint64{}
+		for len(waiting) > 0 {
+			served := map[string]bool{}
+			waiting = slices.DeleteFunc(waiting, func(id uint64) bool {
+				if served[sites[id]] {
+					return false
+				}
+				want, served[sites[id]] = append(want, id), sites[id] != ""
+				return true
+			})
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("with the sites %v: got %v, want %v", sites, got, want)
+		}
 	}
 }

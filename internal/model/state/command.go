@@ -47,6 +47,8 @@ type change struct {
 	// guarded says that the command has passed the guard against late attempts.
 	guarded bool
 	newer   newerEdits
+	// sharedFaults are the active faults from before the command's first window. No reader has any later block.
+	sharedFaults *ActiveFaults
 	// swapped is set once the command has made a large edit live.
 	swapped *SwapEdit
 }

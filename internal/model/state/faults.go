@@ -141,11 +141,19 @@ func (f *ActiveFaults) covered(lines int) int {
 
 // with returns f with each word of an inventory edited. It shares the blocks that stay the same.
 func (f *ActiveFaults) with(lines int, edit func(index int, w *word)) *ActiveFaults {
-	return f.withSome(lines, func(int) bool { return true }, edit)
+	return f.withSome(lines, everyBlock, edit)
 }
+
+func everyBlock(int) bool { return true }
 
 // withSome is with, for only the blocks that are touched. Words are edited in order.
 func (f *ActiveFaults) withSome(lines int, touched func(block int) bool, edit func(index int, w *word)) *ActiveFaults {
+	return f.reusing(f, lines, touched, edit)
+}
+
+// reusing is withSome, for an f that is not needed afterwards. Where only counters move, it overwrites any block that is not shared's too.
+// Each window of an outage changes every block, and fresh memory for them takes longer than all the rest.
+func (f *ActiveFaults) reusing(shared *ActiveFaults, lines int, touched func(block int) bool, edit func(index int, w *word)) *ActiveFaults {
 	next := &ActiveFaults{windows: f.windows, issued: f.issued, outlastsRetirement: f.outlastsRetirement, judged: f.judged, blocks: make([]*block, f.covered(lines)/blockLines)}
 	copy(next.blocks, f.blocks)
 	edited := new(block)
@@ -157,10 +165,12 @@ func (f *ActiveFaults) withSome(lines int, touched func(block int) bool, edit fu
 		for i := range min(blockWords, (lines+63)/64-b*blockWords) {
 			edit(b*blockWords+i, &edited[i])
 		}
-		switch *edited {
-		case *f.block(b):
-		case allWell:
+		switch was := f.block(b); {
+		case *edited == *was:
+		case *edited == allWell:
 			next.blocks[b] = nil
+		case was != shared.block(b) && was != &allWell && onlyCounted(was, edited):
+			*was = *edited
 		default:
 			next.blocks[b], edited = edited, new(block)
 		}
@@ -197,8 +207,8 @@ func (f *ActiveFaults) markedSet(lines int, ids lineset.Set, edit func(w *word, 
 	return next
 }
 
-// after returns how the lines of an inventory stand after a window.
-func (f *ActiveFaults) after(record *PackedRecord, inventory *topology.Inventory) *ActiveFaults {
+// after returns how the lines of an inventory stand after a window. shared is as in reusing.
+func (f *ActiveFaults) after(record *PackedRecord, inventory *topology.Inventory, shared *ActiveFaults) *ActiveFaults {
 	lines, dark := inventory.Len(), record.AllBlind && record.Alerts.Len() == 0
 	if f == nil {
 		return nil
@@ -216,7 +226,7 @@ func (f *ActiveFaults) after(record *PackedRecord, inventory *topology.Inventory
 		blind[len(blind)-1] >>= -lines & 63
 	}
 	off := lineset.SetOf(record.Off...).Bitmap()
-	next := f.with(f.covered(lines), func(i int, w *word) {
+	next := f.reusing(shared, f.covered(lines), everyBlock, func(i int, w *word) {
 		var alerting, unseen uint64
 		if i < len(alerts) {
 			alerting, unseen = alerts[i], blind[i]
@@ -239,8 +249,11 @@ func (f *ActiveFaults) after(record *PackedRecord, inventory *topology.Inventory
 // observe takes a window's record into the active faults.
 func (c *change) observe(record *PackedRecord) error {
 	h := c.head
-	next := h.Faults.after(record, h.Current.Inventory)
-	if next != h.Faults {
+	if c.sharedFaults == nil {
+		c.sharedFaults = h.Faults
+	}
+	next := h.Faults.after(record, h.Current.Inventory, c.sharedFaults)
+	if next != h.Faults && !record.AllBlind {
 		c.noteJudged(next)
 	}
 	c.setFaults(next, onlyCounted)

@@ -31,3 +31,11 @@ func Observer(epoch *placement.Epoch) func(*wire.Record) int {
 		return tx.written
 	}
 }
+
+// Published returns the head that a store would publish for a setup.
+func Published(setup Setup) *Head {
+	s := NewStore(nil)
+	s.head.Setup = setup
+	s.Publish()
+	return s.Head()
+}

@@ -62,7 +62,7 @@ func replayFaults(r raftlog.Reader, head *Head) (*ActiveFaults, error) {
 		if err != nil {
 			return nil, err
 		}
-		if faults = faults.after(record, head.Current.Inventory); unread {
+		if faults = faults.after(record, head.Current.Inventory, faults); unread {
 			members, err := faultIncidentLines(r, lines)
 			if err != nil {
 				return nil, err
