@@ -22,6 +22,9 @@ const newsGap = time.Second
 // reopenTime is about what it costs a machine to open a link again, and to take its reports.
 const reopenTime = 300 * time.Microsecond
 
+// lookTime paces the looks at those that wait, so that looking takes a few hundredths of a core.
+const lookTime = 20 * time.Microsecond
+
 // sentAway has the links that have ended while their connections stay open: see wire.KindReopen.
 type sentAway struct {
 	mu    sync.Mutex
@@ -70,22 +73,25 @@ func (in *Server) callBack() {
 	defer cancel()
 	var others othersOut
 	go others.watch(ctx, in.OthersOut)
-	var due []*link
 	var told []byte
-	for waiting, reminded := true, time.Now(); waiting; {
-		time.Sleep(max(readyCheck, time.Duration(len(due))*reopenTime))
+	for waiting, reminded, pause := true, time.Now(), readyCheck; waiting; {
+		time.Sleep(pause)
 		ready := in.Ready()
 		in.away.mu.Lock()
 		links := slices.DeleteFunc(in.away.links, func(l *link) bool { return l.closed.Load() })
-		due = nil
-		if ready {
+		var due []*link
+		if pause = readyCheck; ready {
 			due, links = in.nextToCall(links)
+			pause = max(readyCheck, time.Duration(len(due))*reopenTime, time.Duration(len(links))*lookTime)
 		}
 		in.away.links, waiting = links, len(links) > 0
 		in.away.mu.Unlock()
 		tellAway(due, func(l *link) { l.write(wire.WindowsFrame(wire.KindReopen, in.Reports.HeldLive(l.listedAs))) })
-		word := others.latest()
-		news := !ready && !bytes.Equal(word, told) && time.Since(reminded) >= newsGap
+		word := told // Those that it is about to call back need no other aggregator.
+		if !ready {
+			word = others.latest()
+		}
+		news := !bytes.Equal(word, told) && time.Since(reminded) >= newsGap
 		if news || time.Since(reminded) >= wire.LinkTimeout/2 {
 			reminded, told = time.Now(), word
 			tellAway(slices.Clone(links), func(l *link) { l.turnAway(word) })

@@ -66,11 +66,11 @@ func (u *Uplink) hearOthersOut(l *link, out wire.OthersOut) {
 	}
 }
 
-// knownOut reports whether a route is not worth a dial: there is no link, and every aggregator that keeps
+// knownOut reports whether a route is not worth a dial: every aggregator that keeps
 // a connection says that this one takes no reports either. It needs u.mu.
 func (u *Uplink) knownOut(r *route) bool {
 	doubts := func(other *route) bool { return other.parked() && !other.kept.othersOut.Has(r.address) }
-	return !r.parked() && u.linked() == 0 && slices.ContainsFunc(u.routes, (*route).parked) && !slices.ContainsFunc(u.routes, doubts)
+	return !r.parked() && slices.ContainsFunc(u.routes, (*route).parked) && !slices.ContainsFunc(u.routes, doubts)
 }
 
 // readParked returns the next frame. In an outage a fleet's dials can keep an aggregator too busy to remind its
