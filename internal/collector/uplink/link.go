@@ -47,7 +47,8 @@ type link struct {
 	reopened bool
 	// deposited are the windows on which its aggregator had the collector's reports then.
 	deposited []int64
-	// othersOut is its aggregator's last word on those, once it has ended.
+	// parked is when it ended and kept its connection, and othersOut its aggregator's last word since.
+	parked    time.Time
 	othersOut wire.OthersOut
 
 	queue    [][]byte

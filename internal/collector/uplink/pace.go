@@ -36,7 +36,7 @@ const (
 
 // delay returns how long an idle route must still wait.
 func (u *Uplink) delay(r *route, now time.Time) time.Duration {
-	delay := r.retry.Sub(now)
+	delay := max(r.retry.Sub(now), u.knownOut(r, now))
 	if u.hasLink() {
 		if r != u.routes[0] && r.ticket.Load() == nil { // A resumed link costs little, and guards against the next failure.
 			delay = max(delay, u.fleetLinked().Sub(now))

@@ -14,6 +14,8 @@ import (
 const (
 	// A parked connection is pinged when it has been silent for probeAfter, and kept for longestSilence at most if that arrives.
 	probeAfter, longestSilence = wire.LinkTimeout * 7 / 10, 6 * wire.LinkTimeout
+	// believedFor is the least time between two dials of an aggregator that others say is out.
+	believedFor = time.Minute
 )
 
 // awaitReopening takes a link that has ended. If its aggregator only cannot take reports for now, the connection is kept until it can.
@@ -27,7 +29,7 @@ func (u *Uplink) awaitReopening(l *link, why error) *link {
 	u.unlink(r)
 	first := r.failures == 0
 	r.failures, r.refused, r.queued, r.rebuffed = max(r.failures, 1), true, false, false
-	r.kept = l
+	r.kept, l.parked = l, time.Now()
 	u.mu.Unlock()
 	if u.nudge(); first {
 		u.warnUnlinked(r, why)
@@ -66,11 +68,20 @@ func (u *Uplink) hearOthersOut(l *link, out wire.OthersOut) {
 	}
 }
 
-// knownOut reports whether a route is not worth a dial: every aggregator that keeps
-// a connection says that this one takes no reports either. It needs u.mu.
-func (u *Uplink) knownOut(r *route) bool {
-	doubts := func(other *route) bool { return other.parked() && !other.kept.othersOut.Has(r.address) }
-	return !r.parked() && slices.ContainsFunc(u.routes, (*route).parked) && !slices.ContainsFunc(u.routes, doubts)
+// knownOut returns for how much longer a route is not worth a dial, since every aggregator that keeps a connection
+// says that this one takes no reports either. It is still tried seldom, so that no word can strand a collector. It needs u.mu.
+func (u *Uplink) knownOut(r *route, now time.Time) time.Duration {
+	var since time.Time
+	for _, other := range u.routes {
+		if !other.parked() {
+			continue
+		}
+		if !other.kept.othersOut.Has(r.address) {
+			return 0
+		}
+		since = slices.MaxFunc([]time.Time{since, other.kept.parked, r.dialled}, time.Time.Compare)
+	}
+	return max(0, since.Add(time.Duration((1+u.luck)*float64(believedFor))).Sub(now))
 }
 
 // readParked returns the next frame. In an outage a fleet's dials can keep an aggregator too busy to remind its
@@ -84,6 +95,7 @@ func (u *Uplink) readParked(l *link) (wire.Kind, []byte, error) {
 		if kind, body, err := read(probeAfter); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return kind, body, err
 		}
+		u.hearOthersOut(l, nil) // Its last word is out of date.
 		u.mu.Lock()
 		l.enqueue(sparePingFrame)
 		u.mu.Unlock()

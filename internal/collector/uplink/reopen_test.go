@@ -123,3 +123,38 @@ func TestACollectorThatIsCalledBackHangsUpOnTheOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestNoWordOnOtherAggregatorsStrandsACollector(t *testing.T) {
+	var all wire.OthersOut
+	for _, name := range order {
+		all = all.With(name)
+	}
+	for name, c := range map[string]struct {
+		repeated bool
+		from, to time.Duration
+	}{"that its owners repeat": {true, believedFor - 10*time.Second, 2 * believedFor}, "from owners that then hang": {false, 0, wire.LinkTimeout}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, nil, func(t *testing.T, cluster *cluster) {
+				time.Sleep(time.Minute)
+				cluster.acknowledges.Store(true)
+				cluster.kill("d", "e")
+				cluster.keepAway(2 * time.Second)
+				for _, owner := range order[:wire.Owners] {
+					cluster.tell(owner, wire.Frame(wire.KindOthersOut, all))
+				}
+				cluster.locked(func() { cluster.nodes["d"].down = false })
+				began := time.Now()
+				for cluster.uplink.Linked() == 0 && time.Since(began) <= c.to {
+					if c.repeated {
+						cluster.keepAway(time.Second)
+					} else {
+						time.Sleep(time.Second)
+					}
+				}
+				if took := time.Since(began); took < c.from || took > c.to {
+					t.Errorf("the next aggregator was found after %v, want %v to %v", took, c.from, c.to)
+				}
+			})
+		})
+	}
+}

@@ -79,8 +79,6 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 			if !r.link.unheard {
 				linked++
 			}
-		case u.knownOut(r):
-			r.close()
 		case rank >= reach && !lone:
 			if u.stranded.IsZero() { // It was dialled for want of any link.
 				r.close()
