@@ -94,7 +94,7 @@ func TestCollectorsDialNoMergerInAnOutageUntilOneCouldHaveReturned(t *testing.T)
 						t.Errorf("%s was dialled %v into the outage", address, at.(time.Time).Sub(told)+8*time.Second)
 					}
 					if rank < wire.Owners {
-						owners = append(owners, slices.IndexFunc(c.Indexes(), func(i int) bool { return strings.HasPrefix(address, simcluster.Hosts(i)[0]+":") }))
+						owners = append(owners, indexAt(c, address))
 					}
 				}
 				defer cutOff(c, owners)()
@@ -109,6 +109,53 @@ func TestCollectorsDialNoMergerInAnOutageUntilOneCouldHaveReturned(t *testing.T)
 				}
 				time.Sleep(20 * time.Second)
 				expectAlert(t, c)
+			})
+		})
+	}
+}
+
+func indexAt(c *simcluster.Cluster, address string) int {
+	return slices.IndexFunc(c.Indexes(), func(i int) bool { return strings.HasPrefix(address, simcluster.Hosts(i)[0]+":") })
+}
+
+func TestTheFirstSetAfterAnOutageDoesWithoutTheOwnerThatHadItsReports(t *testing.T) {
+	lengthy.Test(t)
+	for name, fail := range map[string]func(*simcluster.Cluster, int) (undo func()){
+		"killed":    func(c *simcluster.Cluster, i int) func() { c.Aggregators[i].Kill(); return c.Aggregators[i].Start },
+		"unpowered": func(c *simcluster.Cluster, i int) func() { c.Aggregators[i].PowerOff(); return c.Aggregators[i].Start },
+		"frozen":    func(c *simcluster.Cluster, i int) func() { return c.Aggregators[i].Freeze() },
+		"isolated":  func(c *simcluster.Cluster, i int) func() { return c.Isolate(i) },
+		"restarted": func(c *simcluster.Cluster, i int) func() {
+			c.Aggregators[i].PowerOff()
+			c.Aggregators[i].Start()
+			return func() {}
+		},
+		"cut off from the voters": func(c *simcluster.Cluster, i int) func() {
+			return c.Network.Cut(simnet.Between(simcluster.Hosts(i), simcluster.Hosts(c.Indexes()[:firstMerger]...)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := simcluster.Config{Aggregators: firstMerger, Mergers: 7, Collectors: 3, Lines: mergedLines, Log: io.Discard}
+			simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+				collector := c.StartCollectors(simcluster.Faulty("line-7"))[c.CollectorNames()[0]]
+				random := rand.New(rand.NewPCG(3, 17))
+				for range 3 {
+					time.Sleep(time.Minute)
+					for _, voter := range c.Aggregators[:firstMerger] {
+						voter.Kill()
+					}
+					time.Sleep(time.Until(c.Schedule.Close(c.Schedule.At(time.Now())+1)) + time.Second/10 + time.Duration(random.Int64N(int64(time.Second))))
+					undo := fail(c, indexAt(c, collector.Assignment().Aggregators[0]))
+					time.Sleep(time.Duration(random.Int64N(int64(time.Second))))
+					for _, voter := range c.Aggregators[:firstMerger] {
+						voter.Start()
+					}
+					c.Leader()
+					if w := expectAlert(t, c); w.BlindLines > 0 {
+						t.Fatalf("%d lines are blind", w.BlindLines)
+					}
+					undo()
+				}
 			})
 		})
 	}

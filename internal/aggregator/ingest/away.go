@@ -71,9 +71,10 @@ func (in *Server) callBack() {
 	defer in.away.callers.Add(-1)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	var others othersOut
-	go others.watch(ctx, in.OthersOut)
+	var others others
+	go others.watch(ctx, in.AskOthers)
 	var told []byte
+	lastOut := time.Now()
 	for waiting, reminded, pause := true, time.Now(), readyCheck; waiting; {
 		time.Sleep(pause)
 		ready := in.Ready()
@@ -81,7 +82,7 @@ func (in *Server) callBack() {
 		links := slices.DeleteFunc(in.away.links, func(l *link) bool { return l.closed.Load() })
 		var due []*link
 		if pause = readyCheck; ready {
-			due, links = in.nextToCall(links)
+			due, links = in.nextToCall(links, others.dependable(time.Since(lastOut)))
 			pause = max(readyCheck, time.Duration(len(due))*reopenTime, time.Duration(len(links))*lookTime)
 		}
 		in.away.links, waiting = links, len(links) > 0
@@ -89,7 +90,7 @@ func (in *Server) callBack() {
 		tellAway(due, func(l *link) { l.write(wire.WindowsFrame(wire.KindReopen, in.Reports.HeldLive(l.listedAs))) })
 		word := told // Those that it is about to call back need no other aggregator.
 		if !ready {
-			word = others.latest()
+			word, lastOut = others.word(), time.Now()
 		}
 		news := !bytes.Equal(word, told) && time.Since(reminded) >= newsGap
 		if news || time.Since(reminded) >= wire.LinkTimeout/2 {
@@ -119,20 +120,22 @@ func tellAway(links []*link, tell func(*link)) {
 // wait here are of collectors whose own owners are calling them back too. They would take the cores, and scatter reports.
 func (in *Server) TakesNewLinks() bool { return in.away.callers.Load() == 0 && in.Ready() }
 
-// nextToCall splits off those of some links whose committees rank this aggregator highest.
-// While a set has the way, it takes only those that the set may need: a collector that makes deposits needs no link for it.
-func (in *Server) nextToCall(links []*link) (first, rest []*link) {
+// nextToCall splits off those of some links whose committees rank this aggregator highest. While a set has the way, it leaves those
+// that the set can do without: the collector has left its report here, or has an earlier owner that is dependable.
+func (in *Server) nextToCall(links []*link, dependable map[uint64]bool) (first, rest []*link) {
 	var byRank [wire.Owners][]*link
 	head, yielding := in.Head(), in.SetHasTheWay != nil && in.SetHasTheWay()
 	newest := head.Schedule.LastClosed(in.Now())
 	for _, l := range links {
-		rank := len(byRank) - 1
+		rank, served := len(byRank)-1, false
 		if committee, _, seated := head.Current.Seat(l.listedAs); seated {
-			if at := slices.Index(head.Owners(committee), in.Self); at >= 0 {
+			owners := head.Owners(committee)
+			if at := slices.Index(owners, in.Self); at >= 0 {
 				rank = min(rank, at)
+				served = slices.ContainsFunc(owners[:rank], func(id uint64) bool { return dependable[id] })
 			}
 		}
-		if yielding && l.deposits.Load() && (rank > 0 || slices.Contains(in.Reports.HeldLive(l.listedAs), newest)) {
+		if yielding && l.deposits.Load() && (served || slices.Contains(in.Reports.HeldLive(l.listedAs), newest)) {
 			rest = append(rest, l)
 		} else {
 			byRank[rank] = append(byRank[rank], l)
