@@ -135,24 +135,30 @@ func TestTheFirstSetAfterAnOutageDoesWithoutTheOwnerThatHadItsReports(t *testing
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			config := simcluster.Config{Aggregators: firstMerger, Mergers: 7, Collectors: 3, Lines: mergedLines, Log: io.Discard}
+			config := simcluster.Config{Aggregators: firstMerger, Mergers: 7, Collectors: 42, Lines: mergedLines, Log: io.Discard}
 			simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 				collector := c.StartCollectors(simcluster.Faulty("line-7"))[c.CollectorNames()[0]]
 				random := rand.New(rand.NewPCG(3, 17))
 				for range 3 {
-					time.Sleep(time.Minute)
+					closes := c.Schedule.Close(c.Schedule.At(time.Now()) + 7)
+					time.Sleep(time.Until(closes) - 5*time.Second) // In a longer outage, collectors would be dialling the voters.
 					for _, voter := range c.Aggregators[:firstMerger] {
 						voter.Kill()
 					}
-					time.Sleep(time.Until(c.Schedule.Close(c.Schedule.At(time.Now())+1)) + time.Second/10 + time.Duration(random.Int64N(int64(time.Second))))
+					time.Sleep(time.Until(closes) + time.Second/10 + time.Duration(random.Int64N(int64(time.Second))))
 					undo := fail(c, indexAt(c, collector.Assignment().Aggregators[0]))
 					time.Sleep(time.Duration(random.Int64N(int64(time.Second))))
 					for _, voter := range c.Aggregators[:firstMerger] {
 						voter.Start()
 					}
-					c.Leader()
-					if w := expectAlert(t, c); w.BlindLines > 0 {
-						t.Fatalf("%d lines are blind", w.BlindLines)
+					started, reader := time.Now(), c.Operator(0)
+					c.Await("the set", func() bool {
+						_, err := reader.Await(t.Context(), c.Schedule.LastClosed(started), time.Second)
+						return err == nil
+					})
+					took := time.Since(started)
+					if w := expectAlert(t, c); w.BlindLines > 0 || took > 3*time.Second {
+						t.Fatalf("the set came %v after the voters' start, with %d blind lines", took, w.BlindLines)
 					}
 					undo()
 				}

@@ -90,8 +90,8 @@ func (s *node) wireOwner(from source, voter ingest.Voter, windows window.Config)
 	})
 	s.windows, s.reasons = s.newWindows(windows), reason.New(s.mesh, s.ingest.AskWhy)
 	s.ingest.Isolated, s.ingest.Strands, s.ingest.Uptime, s.ingest.Reasons = s.windows.Isolated, s.strands, s.quorumUptime, s.reasons
-	s.ingest.Complete, s.ingest.AllHeard = s.windows.Complete, s.windows.HearsAll
-	s.wireOthers()
+	s.ingest.Complete, s.ingest.AllHeard, s.ingest.OthersOut = s.windows.Complete, s.windows.HearsAll, s.othersOut
+	takesReportsCall.Serve(s.mesh, s.takesReports)
 	reports.VerdictsCall.Serve(s.mesh, s.reports.Verdicts)
 	healthCall.Serve(s.mesh, s.health)
 	turnoutCall.Serve(s.mesh, atOnce(s.turnout))

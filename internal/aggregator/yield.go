@@ -15,7 +15,7 @@ func (s *Server) yield(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (s *node) setHasTheWay() bool {
+func (s *Server) setHasTheWay() bool {
 	now, resumed := s.Now(), time.Time{}
 	if uptime := s.quorumUptime(); uptime > 0 {
 		resumed = now.Add(-uptime)

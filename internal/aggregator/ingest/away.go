@@ -22,9 +22,6 @@ const newsGap = time.Second
 // reopenTime is about what it costs a machine to open a link again, and to take its reports.
 const reopenTime = 300 * time.Microsecond
 
-// lookTime paces the looks at those that wait, so that looking takes a few hundredths of a core.
-const lookTime = 20 * time.Microsecond
-
 // sentAway has the links that have ended while their connections stay open: see wire.KindReopen.
 type sentAway struct {
 	mu    sync.Mutex
@@ -65,32 +62,32 @@ func (l *link) sendAway() {
 
 // callBack waits until this aggregator takes reports again, and then tells those that it has sent away, if any are left.
 //
-// The first set needs only the links of the committees that prefer this aggregator. So those have the machine to themselves
+// The first set needs only the committees that prefer this aggregator. So those have the machine to themselves
 // at first, and a collector's reports go to the owner that would have had them anyway.
 func (in *Server) callBack() {
 	defer in.away.callers.Add(-1)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	var others others
-	go others.watch(ctx, in.AskOthers)
+	var others othersOut
+	go others.watch(ctx, in.OthersOut)
 	var told []byte
-	lastOut := time.Now()
-	for waiting, reminded, pause := true, time.Now(), readyCheck; waiting; {
-		time.Sleep(pause)
+	var last turn
+	for waiting, reminded := true, time.Now(); waiting; {
+		time.Sleep(max(readyCheck, time.Duration(last.size)*reopenTime))
 		ready := in.Ready()
 		in.away.mu.Lock()
 		links := slices.DeleteFunc(in.away.links, func(l *link) bool { return l.closed.Load() })
-		var due []*link
-		if pause = readyCheck; ready {
-			due, links = in.nextToCall(links, others.dependable(time.Since(lastOut)))
-			pause = max(readyCheck, time.Duration(len(due))*reopenTime, time.Duration(len(links))*lookTime)
+		if ready {
+			last, links = in.nextTurn(links, last)
+		} else {
+			last = turn{}
 		}
 		in.away.links, waiting = links, len(links) > 0
 		in.away.mu.Unlock()
-		tellAway(due, func(l *link) { l.write(wire.WindowsFrame(wire.KindReopen, in.Reports.HeldLive(l.listedAs))) })
+		tellAway(last.called, (*link).callBackNow)
 		word := told // Those that it is about to call back need no other aggregator.
 		if !ready {
-			word, lastOut = others.word(), time.Now()
+			word = others.latest()
 		}
 		news := !bytes.Equal(word, told) && time.Since(reminded) >= newsGap
 		if news || time.Since(reminded) >= wire.LinkTimeout/2 {
@@ -98,6 +95,11 @@ func (in *Server) callBack() {
 			tellAway(slices.Clone(links), func(l *link) { l.turnAway(word) })
 		}
 	}
+}
+
+func (l *link) callBackNow() {
+	held, _ := l.Reports.HeldLive(l.listedAs)
+	l.write(wire.WindowsFrame(wire.KindReopen, held))
 }
 
 // tellAway is sendEach, but waits for no collector that does not read. That one could otherwise keep all others out until its write timed out.
@@ -120,33 +122,44 @@ func tellAway(links []*link, tell func(*link)) {
 // wait here are of collectors whose own owners are calling them back too. They would take the cores, and scatter reports.
 func (in *Server) TakesNewLinks() bool { return in.away.callers.Load() == 0 && in.Ready() }
 
-// nextToCall splits off those of some links whose committees rank this aggregator highest. While a set has the way, it leaves those
-// that the set can do without: the collector has left its report here, or has an earlier owner that is dependable.
-func (in *Server) nextToCall(links []*link, dependable map[uint64]bool) (first, rest []*link) {
+// A turn is for the links whose committees give this aggregator the same rank.
+type turn struct {
+	// size counts them, and spared are those that are left for the next turn.
+	size           int
+	called, spared []*link
+}
+
+// nextTurn takes those of some links whose committees rank this aggregator highest. The first turn spares the collectors that
+// have deposited their reports, so that it goes to merging those. They join the next, and no other link is called the later for it.
+func (in *Server) nextTurn(links []*link, last turn) (next turn, rest []*link) {
 	var byRank [wire.Owners][]*link
-	head, yielding := in.Head(), in.SetHasTheWay != nil && in.SetHasTheWay()
-	newest := head.Schedule.LastClosed(in.Now())
+	head, spared := in.Head(), map[*link]bool{}
+	for _, l := range last.spared {
+		spared[l] = true
+	}
 	for _, l := range links {
-		rank, served := len(byRank)-1, false
+		if spared[l] {
+			next.called = append(next.called, l)
+			continue
+		}
+		rank := len(byRank) - 1
 		if committee, _, seated := head.Current.Seat(l.listedAs); seated {
-			owners := head.Owners(committee)
-			if at := slices.Index(owners, in.Self); at >= 0 {
+			if at := slices.Index(head.Owners(committee), in.Self); at >= 0 {
 				rank = min(rank, at)
-				served = slices.ContainsFunc(owners[:rank], func(id uint64) bool { return dependable[id] })
 			}
 		}
-		if yielding && l.deposits.Load() && (served || slices.Contains(in.Reports.HeldLive(l.listedAs), newest)) {
-			rest = append(rest, l)
+		byRank[rank] = append(byRank[rank], l)
+	}
+	rank := max(0, slices.IndexFunc(byRank[:], func(some []*link) bool { return len(some) > 0 }))
+	for _, l := range byRank[rank] {
+		if _, all := in.Reports.HeldLive(l.listedAs); rank == 0 && all && l.deposits.Load() {
+			next.spared = append(next.spared, l)
 		} else {
-			byRank[rank] = append(byRank[rank], l)
+			next.called = append(next.called, l)
 		}
 	}
-	for rank, some := range byRank {
-		if len(some) > 0 {
-			return some, slices.Concat(append(byRank[rank+1:], rest)...)
-		}
-	}
-	return nil, rest
+	next.size = len(byRank[rank])
+	return next, slices.Concat(next.spared, slices.Concat(byRank[rank+1:]...))
 }
 
 // takeDeposit holds a report that has come in an outage. The first leader then has its committee's view at once, and not after the

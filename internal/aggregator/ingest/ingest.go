@@ -65,10 +65,8 @@ type Config struct {
 	Complete func(*state.Head) (time.Time, bool)
 	// AllHeard, if set, reports whether no aggregator is silent.
 	AllHeard func() bool
-	// AskOthers, if set, returns the answers of the other aggregators that it reaches.
-	AskOthers func(context.Context) []Other
-	// SetHasTheWay, if set, reports whether other large work must wait for a set just now.
-	SetHasTheWay func() bool
+	// OthersOut, if set, asks the other aggregators whether they take reports, and returns the addresses of those that say no.
+	OthersOut func(context.Context) []string
 	// Lead, if set, returns what wire.KindLead should say, or 0.
 	Lead func() time.Duration
 	// Strands, if set, reports whether a JSON report could miss its set if its sender stopped here. It may take a round trip to find out.
@@ -92,7 +90,6 @@ type Server struct {
 	Census census.Book
 
 	links       atomic.Int64
-	firstLink   atomic.Pointer[time.Time]
 	meters      sync.Map // collector name to *meter
 	assignments assignments
 	glossaries  glossaries

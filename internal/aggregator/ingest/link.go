@@ -71,7 +71,6 @@ func (in *Server) ServeLink(conn net.Conn, who principal.Identity) {
 		return
 	}
 	in.links.Add(1)
-	in.firstLink.CompareAndSwap(nil, new(time.Now()))
 	in.Reports.Hear(c.id)
 	in.polling(c, 0)
 	hinted, ok := conn.(interface{ Prefaced() bool })

@@ -38,9 +38,11 @@ func (s *Store) HeldAndCopies(key Key, active *state.ActiveEpoch) (held, copies 
 }
 
 // HeldLive returns the closed windows that can still be published, and on which a collector's report is here as more than a copy.
-func (s *Store) HeldLive(collector uint32) (windows []int64) {
+// It reports whether that is all of them.
+func (s *Store) HeldLive(collector uint32) (windows []int64, all bool) {
 	head, now := s.head(), s.now()
-	for window := head.Schedule.LastOverdue(now) + 1; window <= head.Schedule.LastClosed(now); window++ {
+	overdue, closed := head.Schedule.LastOverdue(now), head.Schedule.LastClosed(now)
+	for window := overdue + 1; window <= closed; window++ {
 		active := head.EpochFor(window)
 		committee, seat, seated := active.Seat(collector)
 		s.mu.Lock()
@@ -49,7 +51,7 @@ func (s *Store) HeldLive(collector uint32) (windows []int64) {
 		}
 		s.mu.Unlock()
 	}
-	return windows
+	return windows, len(windows) == int(closed-overdue)
 }
 
 // Posters returns the seats of those members whose last reports came in JSON.

@@ -172,8 +172,11 @@ func (u *Uplink) resend(l *link) {
 
 // promote makes up for a link that has ended: the most preferred one that is left gets the live reports, and the next a copy.
 func (u *Uplink) promote() {
-	if first := u.preferred(); first != nil {
-		for p := range u.live {
+	first := u.preferred()
+	for p := range u.live {
+		if first == nil {
+			u.deposit(p)
+		} else {
 			u.sendOn(first, p)
 			u.copyOn(u.second(), p)
 		}

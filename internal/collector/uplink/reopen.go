@@ -26,10 +26,10 @@ func (u *Uplink) awaitReopening(l *link, why error) *link {
 	}
 	u.mu.Lock()
 	r := l.route
+	r.kept, l.parked = l, time.Now()
 	u.unlink(r)
 	first := r.failures == 0
 	r.failures, r.refused, r.queued, r.rebuffed = max(r.failures, 1), true, false, false
-	r.kept, l.parked = l, time.Now()
 	u.mu.Unlock()
 	if u.nudge(); first {
 		u.warnUnlinked(r, why)
@@ -112,10 +112,13 @@ func (r *route) parked() bool { return r.kept != nil }
 // A large fleet takes seconds to link again, and the first set need not wait for that. It needs u.mu.
 func (u *Uplink) deposit(p *pending) {
 	at := slices.IndexFunc(u.routes, (*route).parked)
-	if at < 0 || p.relistOn != nil || p.restsOnProbesSince(u.heardOfAddressesLocked()) || !u.doubtsLocked(p).None() {
+	if at < 0 || p.held || p.relistOn != nil || p.restsOnProbesSince(u.heardOfAddressesLocked()) || !u.doubtsLocked(p).None() {
 		return
 	}
-	u.routes[at].kept.enqueue(wire.Frame(wire.KindDeposit, p.frame[wire.HeaderSize:]))
+	if l := u.routes[at].kept; !slices.Contains(p.sent, l) {
+		p.sent = append(p.sent, l)
+		l.enqueue(wire.Frame(wire.KindDeposit, p.frame[wire.HeaderSize:]))
+	}
 }
 
 // leaveQueues hangs up on the aggregators beyond the owners once one of those has called back. Each has thousands of
