@@ -31,7 +31,7 @@ type Host struct {
 
 func (h Host) connect(ctx context.Context, address string) (net.Conn, error) {
 	if h.Dial == nil {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		conn, err := connectEagerly(ctx, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) })
 		return quiet.Conn(conn), err
 	}
 	return h.Dial(ctx, "tcp", address)
