@@ -31,7 +31,7 @@ func (s Sites) Spread(aggregators []uint64) []uint64 {
 		}
 		starts[rounds[i]+1]++
 	}
-	for round := range len(aggregators) {
+	for round := range aggregators {
 		starts[round+1] += starts[round]
 	}
 	spread := make([]uint64, len(aggregators))
