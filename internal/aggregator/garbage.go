@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -28,7 +29,7 @@ var (
 	working = headroom{32 << 20, 80}
 	// allowed is what docs/install.md allows an aggregator in all, less what the program and the store take
 	// outside the runtime, and what a storm allocates while a collection is under way.
-	allowed, allowedWithFacts = headroom{255 << 20, 120}, headroom{255 << 20, 175}
+	allowed, allowedWithAddresses = headroom{255 << 20, 120}, headroom{255 << 20, 175}
 	// atMost takes over from those with millions of lines, where fixed costs count for less.
 	atMost = headroom{390 << 20, 104}
 )
@@ -90,6 +91,17 @@ func (s *node) makeRoom(storm bool) {
 	}
 }
 
+// hasAddresses reports whether more than a few of so many lines have one. It looks at a sample. Labels alone earn no more memory.
+func hasAddresses(table *facts.Table, lines int) bool {
+	const sample = 256
+	for line := 0; line < lines; line += lines/sample | 1 {
+		if table.Address(uint32(line)) != (facts.Address{}) {
+			return true
+		}
+	}
+	return false
+}
+
 func afterEachCollection(ctx context.Context, do func()) {
 	runtime.AddCleanup(new([16]byte), func(struct{}) {
 		if ctx.Err() == nil {
@@ -128,8 +140,8 @@ func (s *node) allowGarbage(busy bool) {
 	// A collection visits every link, so with many links a fixed headroom would take a third of a rush's processor time.
 	debug.SetGCPercent(1 + 100*min(max(room.bytes(lines), live/2), mostGarbage)/max(1<<24, live))
 	limit := allowed
-	if !head.Facts.Empty() {
-		limit = allowedWithFacts
+	if hasAddresses(head.Facts, head.Current.Inventory.Len()) {
+		limit = allowedWithAddresses
 	}
 	// Near the limit the runtime collects sooner, and gives free memory back. It is never so low that it would collect without a pause.
 	least := live/32 + resting.bytes(lines)
