@@ -36,6 +36,9 @@ type crowdManager struct {
 	// open has what its receivers have been told of, and not of its end. An end reaches them only if it is still firing here.
 	open           map[string]string
 	posted, listed int
+	suppressed     bool // its receivers are told nothing
+	limit          int  // on the pages that it keeps under their usual name, or 0
+	usual          int
 	// postTime, if set, is how long a post takes for each one that is under way.
 	postTime time.Duration
 	posting  atomic.Int64
@@ -81,13 +84,38 @@ func (m *crowdManager) take(alerts []alert) {
 	m.posted += len(alerts)
 	for _, a := range alerts {
 		key := a.key()
-		if _, held := m.firing[key]; a.firing(time.Now()) {
-			m.firing[key], m.open[key] = a, a.Labels["severity"]+" "+a.Labels["incident"]
-		} else if held {
-			delete(m.firing, key)
+		_, held := m.firing[key]
+		if m.limit > 0 && !held && strings.HasPrefix(a.name(), "QuorvetFault critical") {
+			m.usual++
+			if m.usual > m.limit {
+				continue
+			}
+		}
+		if a.firing(time.Now()) {
+			m.firing[key] = a
+			m.tell(a)
+			continue
+		}
+		delete(m.firing, key)
+		if held && !m.suppressed {
 			delete(m.open, key)
 		}
 	}
+}
+
+func (m *crowdManager) tell(a alert) {
+	if !m.suppressed {
+		m.open[a.key()] = a.Labels["severity"] + " " + a.Labels["incident"]
+	}
+}
+
+func (m *crowdManager) suppress(suppressed bool) {
+	m.with(func() {
+		m.suppressed = suppressed
+		for _, a := range m.firing {
+			m.tell(a)
+		}
+	})
 }
 
 func (m *crowdManager) list(filter string) (alerts []alert) {
@@ -95,6 +123,7 @@ func (m *crowdManager) list(filter string) (alerts []alert) {
 	matches := regexp.MustCompile("^(?:" + must.Get(strconv.Unquote(strings.TrimPrefix(value, "~"))) + ")$")
 	for _, a := range m.firing {
 		if matches.MatchString(a.Labels[name]) {
+			a.Status.State = map[bool]string{false: "active", true: "suppressed"}[m.suppressed]
 			alerts = append(alerts, a)
 		}
 	}
@@ -174,6 +203,34 @@ func TestOneAcknowledgementAmongThousandsOfPagesCostsLittle(t *testing.T) {
 				t.Errorf("it took %d alerts", work)
 			}
 		})
+		if wrong := c.wrong(); len(wrong) > 0 {
+			t.Errorf("%q are wrong", wrong)
+		}
+	})
+}
+
+func TestACrowdsPagesEndOnceAlertmanagersOwnSilenceIsOver(t *testing.T) {
+	const pages = 600
+	withCrowd(t, pages, func(t *testing.T, c *crowd) {
+		c.Play(3, c.vips...)
+		c.manager.suppress(true)
+		for id := range incident.ID(pages / 7) {
+			c.Must(t, acknowledgement(1+7*id))
+		}
+		c.Play(9, c.vips...)
+		c.manager.suppress(false)
+		c.Play(6, c.vips...)
+		if wrong := c.wrong(); len(wrong) > 0 {
+			t.Errorf("%q are wrong", wrong)
+		}
+	})
+}
+
+func TestACrowdsPagesGetPastAlertmanagersLimit(t *testing.T) {
+	withCrowd(t, 600, func(t *testing.T, c *crowd) {
+		c.manager.with(func() { c.manager.limit = 100 })
+		c.Play(1, c.vips...)
+		time.Sleep(3 * time.Second)
 		if wrong := c.wrong(); len(wrong) > 0 {
 			t.Errorf("%q are wrong", wrong)
 		}
