@@ -36,5 +36,5 @@ Its many maps are keyed by shared labels of 8 bytes, and not 144.
 
 ## What is left
 
-The last row misses the aim. The leader holds each incident three times: in the tracker, in the window's changes and in the notifier. Near its limit it spends a fifth of its time collecting garbage.
+[Later work](a-storms-way-to-its-pages.md) took up what follows. The last row misses the aim. The leader holds each incident three times: in the tracker, in the window's changes and in the notifier. Near its limit it spends a fifth of its time collecting garbage.
 The notifier still plans every notice at each event, and sends every alert again every 15 s. And the tracker takes a rule's lines out of a scattered incident one by one, which took 9 s.

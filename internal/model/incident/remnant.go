@@ -49,8 +49,39 @@ func (t *Tracker) handOverRemnants(paused func(lineset.Set) lineset.Set) {
 		}) {
 			continue
 		}
-		s.rehouse(c, clusters, rest)
+		if !s.regains(c) {
+			s.rehouse(c, clusters, rest)
+		}
 	}
+}
+
+// regains gives a spent page the lines that it has had, and that have failed again and got only tickets, if with those it
+// is far from its end. It reports whether it did. They would otherwise stay down with no page.
+func (s side) regains(c *tracked) bool {
+	if c.Kind != Fault || !c.pagedForPlace() || c.muted.By != 0 {
+		return false
+	}
+	back := s.heldFaults()
+	for _, other := range s.cases {
+		if other.Severity != Critical && s.admits(other) && !s.pagesBySize(other) {
+			back = append(back, other.parts(math.MinInt64, s.history.failing)...)
+		}
+	}
+	for n, p := range back {
+		back[n].Lines = p.Lines.In(c.ever.Word).In(s.covers).Where(func(line uint32) bool { return s.topology.from(c.site.tier, line) == c.site })
+	}
+	back = slices.DeleteFunc(back, part.empty)
+	lines := c.count(s.history.failing) + linesOfParts(back).Len()
+	if len(back) == 0 || lines < s.policy.PageLines || !dominant(lines, c.Height) {
+		return false
+	}
+	s.move(c, back...)
+	for _, p := range back {
+		if p.from != nil && p.from.Lines == 0 && p.from.endsWithItsLines() {
+			s.merge(p.from, c)
+		}
+	}
+	return true
 }
 
 // separateSilenced takes the silenced lines out of incidents that have others too. Planned work is then no part of a
