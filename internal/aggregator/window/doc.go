@@ -49,7 +49,8 @@
 //     leader.
 //   - If they have stopped for 2.5 s, now or in the last 10 s, the next owner asks before each close, since some
 //     collectors may still send to the first.
-//   - A collector that has no acknowledgement for 1.5 s sends to the other owners. If all three are silent, it also
+//   - A collector that has no acknowledgement for 1.5 s, or up to 2.5 s in a large fleet or a storm, sends to the other owners.
+//     If all three are silent, it also
 //     dials other aggregators.
 //   - For a committee whose owners are all silent, a late list waits under 3 s longer, or 4 s if they have just failed.
 //     A set waits under 3 s, if they failed in the last 10 s. For that, a third owner that restarted in the last minute
