@@ -48,6 +48,18 @@ Taking overlaps with the wait for the slower owners. It leaves out TLS and the k
 | The label's hash (`BenchmarkLargeStorm`) | 858, 1,012, 1,027 | 693, 835, 876 |
 | Merging 2 million varied lines (`BenchmarkStorm`) | 142, 176, 205 | 155, 182, 231 |
 
+**At full size on one machine, no gain shows.** Links cost nothing there, and the host was busy. The new build also had that hour's other changes. Every run passed its score, with every clear fault.
+
+    quorvet demo --lines 2000000 --collectors 12000 --regions 25 --window 3s --source p-values --attack mixed --readers 40 \
+      --record-readers 0 --aggregator-cores 2 --storm-every 2 --storm-share 1 --storm-varied --windows 10 --seed 7741
+
+| three runs each, in turn | ffb12e4d | now |
+| --- | --- | --- |
+| The median storm, ms | 171, 168, 171 | 154, 186, 201 |
+| The slowest storm | 360, 184, 203 | 208, 214, 219 |
+| The median calm window | 100, 97, 97 | 100, 109, 124 |
+| Core-seconds spent waiting for the host | 38, 20, 32 | 9, 63, 96 |
+
 ## What each change gained
 
 | change | by itself |
