@@ -81,3 +81,4 @@ The election of the earlier run did not show in any of these, so no fix of it is
 - The parts of 50,000 changes are applied one a round trip, in 18 to 28 s on those cores, and the next window is tracked only afterwards. To send several at once, the leader would have to hear each one's outcome.
 - Among 100,000 alerts, 8,000 acknowledgements that came within 47 s took 159 s to end, and a silence of everything about 2 minutes. They touch every lot, and Alertmanager was starved: its 100,000 groups keep a core busy by themselves. A silence had ended only 79,000 in 152 s before.
 - The leader holds about 200 MiB for them, and so collects garbage often.
+- A slow receiver is beyond Quorvet's reach. With a webhook that took about 300 tickets a second and served the pager too, Alertmanager kept timing out and trying again. A later page was in Alertmanager within a second, and reached that webhook after 17 and 21 s, against 29 s with ffb12e4d.
