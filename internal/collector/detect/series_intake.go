@@ -440,8 +440,11 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	case trusted && (replica || !s.unlike(m, one.Value, o.Source.Newest.Value) && !(m.limited() && m.pastLimit(one.Value) > 0)):
 		o.editRare().standsUntil = one.Time + int64(interval+interval/2)
 	}
-	if overdue := one.Time-o.Source.Newest.Time > int64(interval+interval/2); overdue && d.findsLinkDown(st, one.Value) {
-		o.editRare().deniedAt = one.Time - int64(interval+interval/2)
+	if m.role == linkState && m.failure(one.Value) > 0 {
+		o.editRare().deniedAt = one.Time - int64(interval+interval/2) // A backlog has the source's last polls too, which must not pass the line.
+	}
+	if !replica && d.hasStateDownUnder(int(o.Line), st.id.Rest) {
+		o.editRare().deniedAt = one.Time - int64(interval/2)
 	}
 	o.editRare().untestedUntil = one.Time + 2*(int64(interval)+d.buffer.length)
 	d.forecast.void(int(o.Line))
@@ -451,16 +454,12 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	return Standby
 }
 
-// findsLinkDown reports whether a rival's poller says that a link is down, in this sample or in a state under the labels that it brings.
-// A backlog has the source's last polls too, and they must not pass the line while the rival waits to take over.
-func (d *Detector) findsLinkDown(st *Stream, value float64) bool {
-	m, o := d.bound(st.ref)
-	if m.role == linkState && m.failure(value) > 0 {
-		return true
-	}
-	return st.id.Rest != o.Source.Rest && slices.ContainsFunc(d.index[o.Line].refs, func(r ref) bool {
-		state, its := d.bound(r)
-		return its.sibling && its.onChange(state) && its.Source.Rest == st.id.Rest && state.role == linkState && state.failure(its.Source.Newest.Value) > 0
+// hasStateDownUnder reports whether a line has a link that is down under a rival's labels. It passes for an unused port until that has taken over.
+func (d *Detector) hasStateDownUnder(line int, rest stream.Labels) bool {
+	return slices.ContainsFunc(d.index[line].refs, func(r ref) bool {
+		m, o := d.bound(r)
+		isItsLink := o.sibling && o.onChange(m) && o.Source.Rest == rest && m.role == linkState
+		return isItsLink && m.failure(o.Source.Newest.Value) > 0
 	})
 }
 
@@ -490,6 +489,9 @@ func (d *Detector) takeOver(st *Stream) Outcome {
 	odd.rival.Held = slices.DeleteFunc(odd.rival.Held, func(one stream.Sample) bool { return one.Time <= o.Source.Newest.Time })
 	o.Source.Identity, o.Unlike, s.Reader.SwitchedAt = st.id, 0, o.Source.Newest.Time+1
 	d.rename(int(o.Line), MetricID(st.ref.metric), st.id.Part)
+	if o.Source.Former != nil {
+		d.bequeathAtOnce(int(o.Line))
+	}
 	return d.release(st)
 }
 

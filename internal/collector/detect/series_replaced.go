@@ -84,6 +84,17 @@ func (d *Detector) bequeathReach(r ref, siblings []ref) {
 	}
 }
 
+// bequeathAtOnce is for a line whose polls have just taken new labels. The review comes after this window's verdict, which must not overlook a link that is down.
+func (d *Detector) bequeathAtOnce(line int) {
+	for _, r := range d.index[line].refs {
+		m, o := d.bound(r)
+		if o.sibling && o.onChange(m) && !o.rare().Replaced && m.at(r.slot).Reach >= justReached {
+			siblings, _ := d.siblings(line, MetricID(r.metric))
+			d.bequeathReach(r, siblings)
+		}
+	}
+}
+
 // inheritReach is for a link that turns out to have worked. A verdict that it got as an unused port no longer stands.
 func (s *series) inheritReach() {
 	if s.Reach == unreached {
