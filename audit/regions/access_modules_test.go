@@ -32,6 +32,8 @@ var accessDevices = []struct {
 	{"docsis", "00:1A:2B:3C:4D:5E", 8, 1, []string{
 		"1.3.6.1.4.1.4491.2.1.20.1.3.1.6.77", "1.3.6.1.4.1.4491.2.1.20.1.3.1.2.77 octet_str 0x001A2B3C4D5E", "1.3.6.1.4.1.4491.2.1.20.1.4.1.3.77.9 integer -5",
 		"1.3.6.1.4.1.4491.2.1.20.1.4.1.4.77.9 integer 361", "1.3.6.1.4.1.4491.2.1.20.1.4.1.9.77.9 counter 12",
+		// These two left between the walk of the states and that of the addresses.
+		"1.3.6.1.4.1.4491.2.1.20.1.3.1.6.78 integer 8", "1.3.6.1.4.1.4491.2.1.20.1.3.1.6.79 integer 1",
 	}, "docsIf3CmtsCmRegStatusValue docsIf3CmtsCmUsStatusRxPower docsIf3CmtsCmUsStatusSignalNoise docsIf3CmtsCmUsStatusUncorrectables"},
 	{"dsl", "dsl1/1", 1, 2, []string{
 		"1.3.6.1.2.1.2.2.1.8.1001", ifName + ".1001 octet_str dsl1/1", "1.3.6.1.2.1.10.94.1.1.2.1.4.1001 integer 90", "1.3.6.1.2.1.10.94.1.1.3.1.4.1001 integer 120",

@@ -22,8 +22,9 @@ scrape_configs:
         - {source_labels: [ifName, ifIndex], regex: ';(.+)', target_label: ifName, replacement: if$1} # An unnamed interface goes by its number. Bare, that could be another's name.
         - {source_labels: [node, ifName], regex: '(.+);(.+)', target_label: line, replacement: $1/$2}
         - {source_labels: [line, onu], regex: '(.+);(.+)', target_label: line, replacement: $1/$2}
+        - {source_labels: [modem, mac], regex: '.+;', action: drop} # It left during the walk.
         - {source_labels: [node, mac], regex: '(.+);(.+)', target_label: line, replacement: $1/$2}
-        - {regex: 'node|ifName|ifIndex|onu|mac', action: labeldrop} # A new card can change an ifIndex.
+        - {regex: 'node|ifName|ifIndex|onu|mac|modem', action: labeldrop} # A new card can change an ifIndex.
 
   - job_name: levels
     scrape_interval: 5m

@@ -46,7 +46,8 @@ docsis_states:
       oid: 1.3.6.1.4.1.4491.2.1.20.1.3.1.6
       type: gauge
       indexes: [{labelname: modem, type: gauge}]
-      lookups: &modem [{labels: [modem], labelname: mac, oid: *mac, type: PhysAddress48}, {labels: [], labelname: modem}]
+      # The number stays until relay-feed.yml drops it. Without it, two modems that leave during a walk would fail it.
+      lookups: &modem [{labels: [modem], labelname: mac, oid: *mac, type: PhysAddress48}]
 
 docsis_levels:
   <<: *often # A CMTS measures these itself.
