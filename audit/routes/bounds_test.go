@@ -125,7 +125,11 @@ func (s story) mayAlert(w, line int) bool {
 
 // mayReadHealthy excuses no link that is down. Errors take some polls to find.
 func (s story) mayReadHealthy(w, line int) bool {
-	unpolled := !within(s.facts, w-lateBy-catchUp, w, func(f fact) bool { return !f.stopped })
+	stands := catchUp
+	if s.had(interrupts|unsettles, 0, w) { // A backlog may count late, and pass for a poller that writes once a minute: see "Old samples" in docs/reference/feeds.md.
+		stands = lateBy + lateBy*3/2
+	}
+	unpolled := !within(s.facts, w-stands, w, func(f fact) bool { return !f.stopped })
 	switch s.facts[w].truth[line] {
 	case alerting:
 		return false
