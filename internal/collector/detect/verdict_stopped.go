@@ -173,21 +173,22 @@ func (m *metric) review(slot int32, siblings []ref, end int64) {
 		}
 		twin = twin || o.Claimed && its.Source.Part == o.Source.Part
 		isNew := its.Began > max(o.Began+2*max(int64(s.Reader.Interval), int64(time.Second)), s.Reader.LastTime-int64(longestOverlap))
-		if !current && s.leftNoFault(o) && !s.Retired && s.works(m) && isNew {
+		if !current && s.leftNoFault(m, o) && !s.Retired && s.works(m) && isNew {
 			s.Retired, its.Began = true, o.Began // It replaces only one.
 			o.editRare().Yielded = its.Source.Retunes(*o.Source.Identity)
 		}
 	}
 	s.noteRun(o, current, twin || o.rare().Yielded || o.rare().Heir != "")
 	o.excused = twin || !sent && !current && !o.hidesZero(m) && !m.due
-	if stale := end-s.Until > int64(retiredAfter); stale && sent && s.leftNoFault(o) && (twin || !s.works(m)) {
+	if stale := end-s.Until > int64(retiredAfter); stale && sent && s.leftNoFault(m, o) && (twin || !s.works(m)) {
 		s.Retired = true
 	}
 }
 
-// leftNoFault reports whether a series that has stopped may be retired. A rivalled state is only withheld, and may be down.
-func (s *series) leftNoFault(o *binding) bool {
-	withheld := o.rare().Rivalled && o.Source.Newest.Time != 0
+// leftNoFault reports whether a series that has stopped may be retired. A state that a review has withheld has not stopped, and may be down.
+func (s *series) leftNoFault(m *metric, o *binding) bool {
+	untestedDown := s.Reader.LastTime == 0 && o.onChange(m) && m.role == linkState && m.failure(o.Source.Newest.Value) > 0
+	withheld := o.Source.Newest.Time != 0 && (o.rare().Rivalled || untestedDown)
 	return s.HeldSince == 0 && !withheld
 }
 

@@ -73,7 +73,7 @@ func (o oldStates) deliver(host Host, p *partition, due func(line string) bool) 
 				if here.overtook(&samples[0]) {
 					samples[0].Freshness = stream.ReadBack
 				}
-				samples = here.appendIfGarbled(t.appendIfBackdated(samples), t)
+				samples = here.appendIfGarbled(here.appendIfBackdated(samples, t), t)
 			}
 			host.Take(samples, false, new(feed.Receipt))
 			delete(o, name)

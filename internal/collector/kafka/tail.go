@@ -48,11 +48,21 @@ func (c *carried) overtook(s *feed.Sample) bool {
 }
 
 // appendIfBackdated adds the last sample if it is not the newest, so that the host learns in which order the two were sent.
-func (t *tail) appendIfBackdated(samples []feed.Sample) []feed.Sample {
+// Another poller may have confirmed the newest since, with the device's own stamp. That ends the doubt, so it follows.
+func (c *carried) appendIfBackdated(samples []feed.Sample, t *tail) []feed.Sample {
 	if t.last == nil || t.last.Time.UnixNano() >= t.Newest {
 		return samples
 	}
 	last := *t.last
 	last.Freshness, last.Follows = stream.ReadBack, t.Newest
-	return append(samples, last)
+	samples = append(samples, last)
+	for _, other := range c.Tails {
+		later := other.last != nil && other.last.Metric == last.Metric && other.last.Offset > last.Offset
+		if later && other.last.Time.UnixNano() == t.Newest {
+			confirmation := *other.last
+			confirmation.Freshness = stream.Stale
+			samples = append(samples, confirmation)
+		}
+	}
+	return samples
 }
