@@ -29,7 +29,7 @@ func TestALineIsTestedOnceAndBeforeTheClose(t *testing.T) {
 			sent, ahead, atClose := 0, 0, 0
 			for second := 100; second < 100+10*2*windows; second++ {
 				window := int64(firstTest + second/10)
-				for flushed := second%feed.flush == feed.flush/2; flushed && sent <= second-feed.late; sent++ {
+				for ; second%feed.flush == feed.flush/2 && sent <= second-feed.late; sent++ {
 					for line := sent % feed.poll; line < lines && sent >= 80; line += feed.poll {
 						b.Take(line, &streams[line], Sample{Time: timeOf(sent), Value: 20 + b.random.NormFloat64()/5})
 					}
