@@ -1,0 +1,219 @@
+package pages
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+// A cause is an open bug of the tracker. A random story is put down to it only once it is shrunk, so that it needs every one of its acts.
+// Once its bug is fixed, take it out, and keep its example in TestPlainStoriesPass.
+type cause struct {
+	name string
+	// example is the story that its known issue plays.
+	example string
+	rules   []rule
+	// needs has some sets of verbs. A story must have one of each.
+	needs [][]verb
+	// sign, if set, must hold as well.
+	sign func(story, *failure) bool
+}
+
+var (
+	unpaged   = []rule{placeUnpaged, ruleUnpaged, neverFound, delayRemoves, ruleRemoves}
+	needless  = []rule{noReason, ringsTwice, delayAdds, silenceAdds}
+	anyRule   = []verb{hospitals, schools, splitters}
+	anyDelay  = []verb{outage, late, lag}
+	lateAlert = []verb{late, lag}
+)
+
+func awaitsCauses(s story, _ *failure) bool {
+	return slices.ContainsFunc(s, func(a act) bool { return a.verb == power && a.n[1] > 0 })
+}
+
+// plain says that a story has nothing but trouble, repairs and acknowledgements.
+func plain(s story, _ *failure) bool {
+	return !slices.ContainsFunc(s, func(a act) bool { return !slices.Contains([]verb{wait, cut, dark, repair, ack}, a.verb) })
+}
+
+// besideEmptyPage says that a place's page has just handed its last lines over.
+func besideEmptyPage(_ story, f *failure) bool {
+	return slices.ContainsFunc(f.beside, func(p page) bool { return p.reason() == forFault && len(p.lines) == 0 })
+}
+
+// endsWithRule says that a story's rule comes after its trouble.
+func endsWithRule(s story, _ *failure) bool {
+	return slices.IndexFunc(s, func(a act) bool { return slices.Contains(anyRule, a.verb) }) > slices.IndexFunc(s, func(a act) bool { return a.verb == wait })
+}
+
+// These hide an outage, or delay its page.
+var (
+	spentPage = &cause{
+		name: "a page that is half repaired does not take its lines back", rules: []rule{placeUnpaged, endsEarly}, needs: [][]verb{{repair}}, sign: besideEmptyPage,
+		example: "cut n0/p0-1/0-7; wait 1; repair n0/p1/0-7; wait 8; cut n0/p1/0-7",
+	}
+	oldPage = &cause{
+		name: "lines that join an old page do not count for their node", rules: []rule{placeUnpaged}, sign: plain,
+		example: "cut n0/p0/16-31; wait 45; ack; cut n0/p0/8-15; wait 1; cut n0/p2/8-15",
+	}
+	darkInPowerCut = &cause{
+		name: "a power cut keeps the lines that go blind in it", rules: unpaged, needs: [][]verb{{power}, {dark}},
+		example: "power n0/p0 0 0; wait 1; dark n0/p0/0-15; wait 60",
+	}
+	lateAfterOff = &cause{
+		name: "late alerts do not take lines from a power cut", rules: unpaged, needs: [][]verb{{power}, {repair}, anyDelay},
+		example: "power n0/p0 0 0; wait 10; cut n0/p0; late 1; repair n0/p0; wait 1; repair n0/p0",
+	}
+	smallCutInOutage = &cause{ // TestKnownIssueASmallCutThatBeganInAnOutageOfTheClusterPassesForLostGasps
+		name: "a small cut in an outage passes for lost gasps", rules: unpaged, needs: [][]verb{{power}, {outage}},
+		example: "outage 1 3; cut n0/p0-1/16-21; wait 1; power n0/p0 0 0",
+	}
+	outageMovesOnset = &cause{
+		name: "a fault that began in an outage is dated to its end", rules: append([]rule{delayAdds}, unpaged...), needs: [][]verb{anyDelay},
+		sign:    func(s story, f *failure) bool { return !s.has(power) && (s.has(outage) || f.rule == delayAdds) },
+		example: "cut n0/p2/8-15; wait 22; cut n0/p1/16-23; outage 12 3",
+	}
+	coverSplitsCut = &cause{
+		name: "lines whose --up-to ends do not join the rest of their cut", rules: unpaged, needs: [][]verb{{spare}},
+		example: "spare n0/p0 90 42; cut n0/p0-1/16-23; wait 60",
+	}
+	lateRule = &cause{
+		name: "a rule overlooks a fault that is over when its late alert comes", rules: unpaged, needs: [][]verb{anyRule, lateAlert},
+		example: "hospitals; late 2; cut n0/p0/0; wait 1; repair n0/p0/0",
+	}
+	linesNotLent = &cause{
+		name: "a rule's lines do not count with blind, silenced or moved ones", rules: []rule{ruleRemoves, placeUnpaged, ruleUnpaged}, needs: [][]verb{anyRule, {dark, silence, move}},
+		example: "splitters; cut n0/p0/0-7; wait 1; dark n0/p0/8-15",
+	}
+	freedStayApart = &cause{
+		name: "lines whose silence ends do not always join the rest of their cut", rules: []rule{placeUnpaged}, needs: [][]verb{{silence}},
+		sign: func(s story, _ *failure) bool {
+			return s.has(lateAlert...) || len(those(s, func(a act) bool { return a.verb == silence })) > 1
+		},
+		example: "cut n0/p0-2/0-7; silence n0/p0 60; silence n0/p0-1 12",
+	}
+	newRule = &cause{
+		name: "a new rule overlooks the lines of a place's page", rules: []rule{ruleUnpaged}, needs: [][]verb{anyRule, {wait}}, sign: endsWithRule,
+		example: "cut n0/p0-1/16-23; wait 1; ack; cut n0/p0/31; wait 11; hospitals",
+	}
+)
+
+// These page for nothing, or twice.
+var (
+	lateGasps = &cause{
+		name: "lost gasps whose alerts come late page", rules: needless, needs: [][]verb{{power}, lateAlert},
+		example: "lag 10; power n0 3 0",
+	}
+	awaitedPages = &cause{
+		name: "lines wait for their cause only while they alert", rules: needless, sign: awaitsCauses,
+		example: "power n0/p0 0 3; wait 1; outage 33 1",
+	}
+	removedRule = &cause{
+		name: "a rule that was removed under a silence pages after it", rules: []rule{noReason}, needs: [][]verb{{norules}, {silence}},
+		example: "splitters; cut n0/p0/0-7; silence n0/p0 12; wait 1; norules",
+	}
+	movedFromSilence = &cause{
+		name: "a line that is moved as it fails takes silenced ones into a page", rules: []rule{noReason, outlasts}, needs: [][]verb{{move}, {silence}},
+		example: "silence n0/p0 60; cut n0/p0; move n0/p0/12",
+	}
+	noMinute = &cause{
+		name: "lines that were in no muted incident get no minute after their silence", rules: []rule{noReason}, needs: [][]verb{{silence}},
+		example: "silence n0/p0 30; cut n0/p0-1/8-15; wait 31; repair n0/p0",
+	}
+	ruleEndsCover = &cause{
+		name: "a rule's page ends the --up-to of its port", rules: needless, needs: [][]verb{anyRule, {spare}}, sign: func(s story, _ *failure) bool { return !s.has(outage) },
+		example: "splitters; cut n0/p0/0-7; wait 1; spare n0/p0 30 42; cut n0/p0/16-31",
+	}
+	coverInOutage = &cause{
+		name: "a fault under --up-to that began in an outage pages twice", rules: needless, needs: [][]verb{{spare}, anyDelay},
+		example: "spare n0/p0 90 18; outage 1 3; cut n0/p0",
+	}
+	fewLines = &cause{
+		name: "under ten lines page beside a page that their place has", rules: needless,
+		sign:    func(_ story, f *failure) bool { return f.page.rule == "" && len(f.page.lines) < pageLines },
+		example: "dark n0/p0-1; repair n0/p1/16-23; wait 35; dark n0/p1",
+	}
+	ruleMerges = &cause{ // TestKnownIssueARulesPageEndsWhenItsPortNeedsItsLines
+		name: "a rule's page merges into its port's, and rings again after it", rules: []rule{ringsTwice}, needs: [][]verb{anyRule},
+		sign:    func(_ story, f *failure) bool { return f.page.rule != "" },
+		example: "splitters; cut n0/p0/16-21; wait 1; cut n0/p0/8-15; wait 1; repair n0/p0/8-15",
+	}
+	remnantRings = &cause{
+		name: "what is left of a page rings again with older tickets", rules: []rule{ringsTwice}, needs: [][]verb{{repair}}, sign: besideEmptyPage,
+		example: "cut n0/p0/16-31; wait 1; repair n0/p0/22-31; wait 45; cut n0/p0-1/24-27",
+	}
+	holdRegroups = &cause{
+		name: "held lines are grouped anew", rules: []rule{holdDiffers},
+		example: "hold 60; cut n0/p0-2/10-13; cut n4/p0-1/16-21",
+	}
+	leaderRejudges = &cause{
+		name: "a new leader applies the rules to windows that were judged", rules: []rule{failoverDiffers}, needs: [][]verb{anyRule},
+		example: "cut n0/p0/0-7; wait 2; repair n0/p0; wait 4; splitters; failover",
+	}
+)
+
+// causes has the narrower before the wider.
+var causes = []*cause{
+	spentPage, oldPage, darkInPowerCut, lateAfterOff, smallCutInOutage, outageMovesOnset, coverSplitsCut, lateRule, linesNotLent, freedStayApart, newRule,
+	awaitedPages, lateGasps, removedRule, movedFromSilence, noMinute, ruleEndsCover, coverInOutage, fewLines, ruleMerges, remnantRings, holdRegroups, leaderRejudges,
+}
+
+// causeOf returns the first cause that fits a shrunk story, or nil.
+func causeOf(s story, f *failure) *cause {
+	for _, c := range causes {
+		lacks := slices.ContainsFunc(c.needs, func(verbs []verb) bool { return !s.has(verbs...) })
+		if slices.Contains(c.rules, f.rule) && !lacks && (c.sign == nil || c.sign(s, f)) {
+			return c
+		}
+	}
+	return nil
+}
+
+func shows(t *testing.T, c *cause) {
+	t.Parallel()
+	s := mustParse(t, c.example)
+	f := try(t, s)
+	if f != nil && causeOf(s, f) != c {
+		t.Fatalf("%v\nfails for another cause: %v", s, f)
+	}
+	knownbug.Shows(t, f != nil, "%v\n%v", s, f)
+}
+
+func TestKnownIssueAPageEndsThoughItsRepairedHalfHasFailedAgain(t *testing.T) { shows(t, spentPage) }
+func TestKnownIssueLinesThatJoinAnOldPageDoNotCountForTheirNode(t *testing.T) { shows(t, oldPage) }
+func TestKnownIssuePartOfAPortThatGoesDarkInAPowerCutNeverPages(t *testing.T) {
+	shows(t, darkInPowerCut)
+}
+func TestKnownIssueLateAlertsOfLinesThatWereOffDoNotPage(t *testing.T)      { shows(t, lateAfterOff) }
+func TestKnownIssueAnOutageOfTheClusterSplitsANodesCut(t *testing.T)        { shows(t, outageMovesOnset) }
+func TestKnownIssueACutThatIsPartlyUnderUpToNeverPages(t *testing.T)        { shows(t, coverSplitsCut) }
+func TestKnownIssueARuleOverlooksABriefFaultWhoseAlertIsLate(t *testing.T)  { shows(t, lateRule) }
+func TestKnownIssueARuleTakesThePageOfAPortThatIsPartlyBlind(t *testing.T)  { shows(t, linesNotLent) }
+func TestKnownIssueACutStaysUnpagedWhileOneOfTwoSilencesLasts(t *testing.T) { shows(t, freedStayApart) }
+func TestKnownIssueANewRuleOverlooksALineThatJoinedAnAcknowledgedPage(t *testing.T) {
+	shows(t, newRule)
+}
+func TestKnownIssueWhatIsLeftOfAPageRingsAgainWithOlderTickets(t *testing.T) { shows(t, remnantRings) }
+func TestKnownIssueLostGaspsWhoseAlertsComeLatePage(t *testing.T)            { shows(t, lateGasps) }
+func TestKnownIssueAPowerCutThatAwaitsItsCausePagesAfterAnOutage(t *testing.T) {
+	shows(t, awaitedPages)
+}
+func TestKnownIssueARuleThatIsRemovedUnderASilencePagesAfterIt(t *testing.T) { shows(t, removedRule) }
+func TestKnownIssueALineThatIsMovedAsItFailsPagesForSilencedOnes(t *testing.T) {
+	shows(t, movedFromSilence)
+}
+func TestKnownIssueSomeWorkPagesWithinTheMinuteAfterItsSilence(t *testing.T) { shows(t, noMinute) }
+func TestKnownIssueARulesPageEndsTheUpToOfItsPort(t *testing.T)              { shows(t, ruleEndsCover) }
+func TestKnownIssueAFaultUnderUpToThatBeganInAnOutagePagesTwice(t *testing.T) {
+	shows(t, coverInOutage)
+}
+func TestKnownIssueAFewBlindLinesPageBesideTheirPlacesPage(t *testing.T)    { shows(t, fewLines) }
+func TestKnownIssueTicketAfterChangesWhichSmallCutsPage(t *testing.T)       { shows(t, holdRegroups) }
+func TestKnownIssueANewLeaderPagesByANewRuleForARepairedFault(t *testing.T) { shows(t, leaderRejudges) }
+
+func TestCausesWhoseKnownIssuesAreElsewhereStillShow(t *testing.T) {
+	for _, c := range []*cause{smallCutInOutage, ruleMerges} {
+		t.Run(c.name, func(t *testing.T) { shows(t, c) })
+	}
+}
