@@ -1,11 +1,6 @@
 package pages
 
-import (
-	"slices"
-	"testing"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
-)
+import "slices"
 
 // A cause is an open bug of the tracker. A random story is put down to it only once it is shrunk, so that it needs every one of its acts.
 // Once its bug is fixed, take it out, and keep its example in TestPlainStoriesPass.
@@ -93,13 +88,17 @@ var (
 		},
 		example: "cut n0/p0-2/0-7; silence n0/p0 60; silence n0/p0-1 12",
 	}
+	lateBesideBlind = &cause{
+		name: "a fault whose alerts are late does not count with blind lines", rules: []rule{delayRemoves}, needs: [][]verb{{dark}, lateAlert},
+		example: "dark n0/p0/24-27; cut n0/p0/0-7; lag 60",
+	}
 	newRule = &cause{
 		name: "a new rule overlooks the lines of a place's page", rules: []rule{ruleUnpaged}, needs: [][]verb{anyRule, {wait}}, sign: endsWithRule,
 		example: "cut n0/p0-1/16-23; wait 1; ack; cut n0/p0/31; wait 11; hospitals",
 	}
 )
 
-// These page for nothing, or twice.
+// These page for nothing, or twice, or for the wrong lines.
 var (
 	lateGasps = &cause{
 		name: "lost gasps whose alerts come late page", rules: needless, needs: [][]verb{{power}, lateAlert},
@@ -129,6 +128,10 @@ var (
 		name: "a fault under --up-to that began in an outage pages twice", rules: needless, needs: [][]verb{{spare}, anyDelay},
 		example: "spare n0/p0 90 18; outage 1 3; cut n0/p0",
 	}
+	repairedUnderCover = &cause{
+		name: "lines that were repaired just before their --up-to ended count", rules: []rule{noReason}, needs: [][]verb{{spare}, {repair}},
+		example: "spare n0/p0 90 6; cut n0/p0-2/24-27; wait 2; repair n0/p0/24-27",
+	}
 	fewLines = &cause{
 		name: "under ten lines page beside a page that their place has", rules: needless,
 		sign:    func(_ story, f *failure) bool { return f.page.rule == "" && len(f.page.lines) < pageLines },
@@ -143,6 +146,22 @@ var (
 		name: "what is left of a page rings again with older tickets", rules: []rule{ringsTwice}, needs: [][]verb{{repair}}, sign: besideEmptyPage,
 		example: "cut n0/p0/16-31; wait 1; repair n0/p0/22-31; wait 45; cut n0/p0-1/24-27",
 	}
+	coverSplitsPage = &cause{
+		name: "an --up-to gives the blind ports of a node's page their own", rules: []rule{silenceAdds}, needs: [][]verb{{spare}, {dark}},
+		example: "spare n0/p0 30 42; cut n0/p2-3; dark n0/p0-1",
+	}
+	followsRepaired = &cause{
+		name: "a page follows lines that are moved just after their repair", rules: []rule{outlasts}, needs: [][]verb{{move}, {repair}},
+		example: "cut n0/p0/0-7; cut n0/p0/16-31; wait 1; repair n0/p0/16-31; move n0/p0/16-31",
+	}
+	heirsInRulesPage = &cause{
+		name: "a rule's page takes lines that are put back", rules: []rule{foreignLines}, needs: [][]verb{{putBack}, anyRule},
+		example: "splitters; cut n0/p0-1/10-13; wait 45; retire n0/p0/10-13; cut n0/p0; wait 35; cut n0/p0-1/8-15; putback n0/p0",
+	}
+	standingFoundAfterwards = &cause{
+		name: "a fault that stands is found afterwards, and pages again", rules: []rule{ringsTwice}, needs: [][]verb{{outage}, {power}},
+		example: "cut n0/p0-1/8-15; wait 45; cut n0/p1/4-15; wait 1; cut n0/p1/16-23; outage 40 0; power n0/p0 0 0",
+	}
 	holdRegroups = &cause{
 		name: "held lines are grouped anew", rules: []rule{holdDiffers},
 		example: "hold 60; cut n0/p0-2/10-13; cut n4/p0-1/16-21",
@@ -156,7 +175,9 @@ var (
 // causes has the narrower before the wider.
 var causes = []*cause{
 	spentPage, oldPage, darkInPowerCut, lateAfterOff, smallCutInOutage, outageMovesOnset, coverSplitsCut, lateRule, linesNotLent, freedStayApart, newRule,
-	awaitedPages, lateGasps, removedRule, movedFromSilence, noMinute, ruleEndsCover, coverInOutage, fewLines, ruleMerges, remnantRings, holdRegroups, leaderRejudges,
+	awaitedPages, lateGasps, removedRule, movedFromSilence, noMinute, ruleEndsCover, coverInOutage, repairedUnderCover,
+	fewLines, ruleMerges, remnantRings, holdRegroups, leaderRejudges,
+	lateBesideBlind, coverSplitsPage, followsRepaired, heirsInRulesPage, standingFoundAfterwards,
 }
 
 // causeOf returns the first cause that fits a shrunk story, or nil.
@@ -168,52 +189,4 @@ func causeOf(s story, f *failure) *cause {
 		}
 	}
 	return nil
-}
-
-func shows(t *testing.T, c *cause) {
-	t.Parallel()
-	s := mustParse(t, c.example)
-	f := try(t, s)
-	if f != nil && causeOf(s, f) != c {
-		t.Fatalf("%v\nfails for another cause: %v", s, f)
-	}
-	knownbug.Shows(t, f != nil, "%v\n%v", s, f)
-}
-
-func TestKnownIssueAPageEndsThoughItsRepairedHalfHasFailedAgain(t *testing.T) { shows(t, spentPage) }
-func TestKnownIssueLinesThatJoinAnOldPageDoNotCountForTheirNode(t *testing.T) { shows(t, oldPage) }
-func TestKnownIssuePartOfAPortThatGoesDarkInAPowerCutNeverPages(t *testing.T) {
-	shows(t, darkInPowerCut)
-}
-func TestKnownIssueLateAlertsOfLinesThatWereOffDoNotPage(t *testing.T)      { shows(t, lateAfterOff) }
-func TestKnownIssueAnOutageOfTheClusterSplitsANodesCut(t *testing.T)        { shows(t, outageMovesOnset) }
-func TestKnownIssueACutThatIsPartlyUnderUpToNeverPages(t *testing.T)        { shows(t, coverSplitsCut) }
-func TestKnownIssueARuleOverlooksABriefFaultWhoseAlertIsLate(t *testing.T)  { shows(t, lateRule) }
-func TestKnownIssueARuleTakesThePageOfAPortThatIsPartlyBlind(t *testing.T)  { shows(t, linesNotLent) }
-func TestKnownIssueACutStaysUnpagedWhileOneOfTwoSilencesLasts(t *testing.T) { shows(t, freedStayApart) }
-func TestKnownIssueANewRuleOverlooksALineThatJoinedAnAcknowledgedPage(t *testing.T) {
-	shows(t, newRule)
-}
-func TestKnownIssueWhatIsLeftOfAPageRingsAgainWithOlderTickets(t *testing.T) { shows(t, remnantRings) }
-func TestKnownIssueLostGaspsWhoseAlertsComeLatePage(t *testing.T)            { shows(t, lateGasps) }
-func TestKnownIssueAPowerCutThatAwaitsItsCausePagesAfterAnOutage(t *testing.T) {
-	shows(t, awaitedPages)
-}
-func TestKnownIssueARuleThatIsRemovedUnderASilencePagesAfterIt(t *testing.T) { shows(t, removedRule) }
-func TestKnownIssueALineThatIsMovedAsItFailsPagesForSilencedOnes(t *testing.T) {
-	shows(t, movedFromSilence)
-}
-func TestKnownIssueSomeWorkPagesWithinTheMinuteAfterItsSilence(t *testing.T) { shows(t, noMinute) }
-func TestKnownIssueARulesPageEndsTheUpToOfItsPort(t *testing.T)              { shows(t, ruleEndsCover) }
-func TestKnownIssueAFaultUnderUpToThatBeganInAnOutagePagesTwice(t *testing.T) {
-	shows(t, coverInOutage)
-}
-func TestKnownIssueAFewBlindLinesPageBesideTheirPlacesPage(t *testing.T)    { shows(t, fewLines) }
-func TestKnownIssueTicketAfterChangesWhichSmallCutsPage(t *testing.T)       { shows(t, holdRegroups) }
-func TestKnownIssueANewLeaderPagesByANewRuleForARepairedFault(t *testing.T) { shows(t, leaderRejudges) }
-
-func TestCausesWhoseKnownIssuesAreElsewhereStillShow(t *testing.T) {
-	for _, c := range []*cause{smallCutInOutage, ruleMerges} {
-		t.Run(c.name, func(t *testing.T) { shows(t, c) })
-	}
 }

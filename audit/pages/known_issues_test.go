@@ -1,0 +1,73 @@
+package pages
+
+import (
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+// shows plays a cause's example.
+func shows(t *testing.T, c *cause) {
+	t.Parallel()
+	s := mustParse(t, c.example)
+	f := try(t, s)
+	if f != nil && causeOf(s, f) != c {
+		t.Fatalf("%v\nfails for another cause: %v", s, f)
+	}
+	knownbug.Shows(t, f != nil, "%v\n%v", s, f)
+}
+
+func TestKnownIssueAPageEndsThoughItsRepairedHalfHasFailedAgain(t *testing.T) { shows(t, spentPage) }
+func TestKnownIssueLinesThatJoinAnOldPageDoNotCountForTheirNode(t *testing.T) { shows(t, oldPage) }
+func TestKnownIssuePartOfAPortThatGoesDarkInAPowerCutNeverPages(t *testing.T) {
+	shows(t, darkInPowerCut)
+}
+func TestKnownIssueLateAlertsOfLinesThatWereOffDoNotPage(t *testing.T)      { shows(t, lateAfterOff) }
+func TestKnownIssueAnOutageOfTheClusterSplitsANodesCut(t *testing.T)        { shows(t, outageMovesOnset) }
+func TestKnownIssueACutThatIsPartlyUnderUpToNeverPages(t *testing.T)        { shows(t, coverSplitsCut) }
+func TestKnownIssueARuleOverlooksABriefFaultWhoseAlertIsLate(t *testing.T)  { shows(t, lateRule) }
+func TestKnownIssueARuleTakesThePageOfAPortThatIsPartlyBlind(t *testing.T)  { shows(t, linesNotLent) }
+func TestKnownIssueACutStaysUnpagedWhileOneOfTwoSilencesLasts(t *testing.T) { shows(t, freedStayApart) }
+func TestKnownIssueANewRuleOverlooksALineThatJoinedAnAcknowledgedPage(t *testing.T) {
+	shows(t, newRule)
+}
+func TestKnownIssueWhatIsLeftOfAPageRingsAgainWithOlderTickets(t *testing.T) { shows(t, remnantRings) }
+func TestKnownIssueLinesThatWereRepairedInTheLastMinuteOfTheirUpToCount(t *testing.T) {
+	shows(t, repairedUnderCover)
+}
+func TestKnownIssueLostGaspsWhoseAlertsComeLatePage(t *testing.T) { shows(t, lateGasps) }
+func TestKnownIssueAPowerCutThatAwaitsItsCausePagesAfterAnOutage(t *testing.T) {
+	shows(t, awaitedPages)
+}
+func TestKnownIssueARuleThatIsRemovedUnderASilencePagesAfterIt(t *testing.T) { shows(t, removedRule) }
+func TestKnownIssueALineThatIsMovedAsItFailsPagesForSilencedOnes(t *testing.T) {
+	shows(t, movedFromSilence)
+}
+func TestKnownIssueSomeWorkPagesWithinTheMinuteAfterItsSilence(t *testing.T) { shows(t, noMinute) }
+func TestKnownIssueARulesPageEndsTheUpToOfItsPort(t *testing.T)              { shows(t, ruleEndsCover) }
+func TestKnownIssueAFaultUnderUpToThatBeganInAnOutagePagesTwice(t *testing.T) {
+	shows(t, coverInOutage)
+}
+func TestKnownIssueAFewBlindLinesPageBesideTheirPlacesPage(t *testing.T)    { shows(t, fewLines) }
+func TestKnownIssueTicketAfterChangesWhichSmallCutsPage(t *testing.T)       { shows(t, holdRegroups) }
+func TestKnownIssueANewLeaderPagesByANewRuleForARepairedFault(t *testing.T) { shows(t, leaderRejudges) }
+
+func TestKnownIssueAFaultWhoseAlertsAreLateDoesNotCountWithBlindLines(t *testing.T) {
+	shows(t, lateBesideBlind)
+}
+func TestKnownIssueAnUpToAddsPagesForTheBlindPortsOfACutNode(t *testing.T) { shows(t, coverSplitsPage) }
+func TestKnownIssueAPageNamesThePlaceToWhichItsRepairedLinesHaveMoved(t *testing.T) {
+	shows(t, followsRepaired)
+}
+func TestKnownIssueARulesPageTakesLinesWithoutItsLabelThatArePutBack(t *testing.T) {
+	shows(t, heirsInRulesPage)
+}
+func TestKnownIssueAStandingFaultPagesTwiceAfterAnOutageWithAPowerCut(t *testing.T) {
+	shows(t, standingFoundAfterwards)
+}
+
+func TestCausesWhoseKnownIssuesAreElsewhereStillShow(t *testing.T) {
+	for _, c := range []*cause{smallCutInOutage, ruleMerges} {
+		t.Run(c.name, func(t *testing.T) { shows(t, c) })
+	}
+}
