@@ -29,7 +29,7 @@ These are the scoreboard's totals for a million lines on the unused seeds 31411,
 
 The counting modems' false lines fell from 912 to 988, to about 0.001.
 **The third seed still misses 5%.** Its 27 false lines were all there before. Two incidents of `ping-dead` at polls of 5 minutes stand for 12, two of `dsl-decay-day` for 6.6, and one of `probe-limited-loss` for 1.9.
-So a few events decide that figure. They were not looked into.
+So a few events decide that figure. [They were traced later](four-false-incidents.md).
 
 Random modems of 1 to 20 pings a second, counted over 5 to 60 s, had these of about 67,500 healthy verdicts each (the seeds 500 to 535 of `countingLines`, before members saved together):
 

@@ -25,7 +25,7 @@ All runs together found 27 new causes. These eleven hide an outage or delay its 
 | [An old page hides its node's cut](bugs/old-page-hides-its-nodes-cut.md) | 4 |
 | [An outage of the cluster splits a cut](bugs/outage-splits-a-nodes-cut.md) | 4 |
 | [`--up-to` splits a cut](bugs/up-to-splits-a-cut.md) | 4 |
-| [A page ends though its repaired half has failed again](bugs/half-repaired-page-ends-early.md) | 2 |
+| [A page ends though its repaired half has failed again](bugs/half-repaired-page-ends-while-down.md) | 2 |
 | [Two silences](bugs/cut-stays-unpaged-beside-two-silences.md) | 1 |
 | [A rule and a late, brief fault](bugs/rule-overlooks-a-late-brief-fault.md) | 1 |
 | [A new rule and a line that has joined a page](bugs/new-rule-overlooks-a-paged-line.md) | 1 |
@@ -43,6 +43,8 @@ The others page for nothing, twice, or for the wrong lines:
 | [`--up-to` and an outage](bugs/up-to-pages-twice-after-an-outage.md), [`ticket_after`](bugs/ticket-after-changes-pages.md) | 2 each |
 | [A removed rule](bugs/removed-rule-pages-after-a-silence.md), [a line that leaves a silence](bugs/moved-line-pages-silenced-ones.md), [a repair under `--up-to`](bugs/repaired-lines-count-as-their-up-to-ends.md), [blind ports under `--up-to`](bugs/up-to-adds-blind-pages.md), [repaired lines that move](bugs/page-follows-repaired-lines.md), [lines that are put back](bugs/rules-page-takes-returned-lines.md), [a standing fault that is found afterwards](bugs/standing-fault-found-afterwards.md) | 1 each |
 | [A remnant with older tickets](bugs/remnant-rings-with-older-tickets.md), [a new leader and a new rule](bugs/new-leader-applies-rules-to-the-past.md) | Only on other seeds |
+
+55f26849 has since fixed the page whose repaired half fails again, and the remnant. The other 25 are open.
 
 One more story met a known issue from before. None of these was tried on real processes, and their causes come from reading.
 

@@ -32,11 +32,6 @@ func plain(s story, _ *failure) bool {
 	return !slices.ContainsFunc(s, func(a act) bool { return !slices.Contains([]verb{wait, cut, dark, repair, ack}, a.verb) })
 }
 
-// besideEmptyPage says that a place's page has just handed its last lines over.
-func besideEmptyPage(_ story, f *failure) bool {
-	return slices.ContainsFunc(f.beside, func(p page) bool { return p.reason() == forFault && len(p.lines) == 0 })
-}
-
 // endsWithRule says that a story's rule comes after its trouble.
 func endsWithRule(s story, _ *failure) bool {
 	return slices.IndexFunc(s, func(a act) bool { return slices.Contains(anyRule, a.verb) }) > slices.IndexFunc(s, func(a act) bool { return a.verb == wait })
@@ -44,10 +39,6 @@ func endsWithRule(s story, _ *failure) bool {
 
 // These hide an outage, or delay its page.
 var (
-	spentPage = &cause{
-		name: "a page that is half repaired does not take its lines back", rules: []rule{placeUnpaged, endsEarly}, needs: [][]verb{{repair}}, sign: besideEmptyPage,
-		example: "cut n0/p0-1/0-7; wait 1; repair n0/p1/0-7; wait 8; cut n0/p1/0-7",
-	}
 	oldPage = &cause{
 		name: "lines that join an old page do not count for their node", rules: []rule{placeUnpaged}, sign: plain,
 		example: "cut n0/p0/16-31; wait 45; ack; cut n0/p0/8-15; wait 1; cut n0/p2/8-15",
@@ -142,10 +133,6 @@ var (
 		sign:    func(_ story, f *failure) bool { return f.page.rule != "" },
 		example: "splitters; cut n0/p0/16-21; wait 1; cut n0/p0/8-15; wait 1; repair n0/p0/8-15",
 	}
-	remnantRings = &cause{
-		name: "what is left of a page rings again with older tickets", rules: []rule{ringsTwice}, needs: [][]verb{{repair}}, sign: besideEmptyPage,
-		example: "cut n0/p0/16-31; wait 1; repair n0/p0/22-31; wait 45; cut n0/p0-1/24-27",
-	}
 	coverSplitsPage = &cause{
 		name: "an --up-to gives the blind ports of a node's page their own", rules: []rule{silenceAdds}, needs: [][]verb{{spare}, {dark}},
 		example: "spare n0/p0 30 42; cut n0/p2-3; dark n0/p0-1",
@@ -174,9 +161,9 @@ var (
 
 // causes has the narrower before the wider.
 var causes = []*cause{
-	spentPage, oldPage, darkInPowerCut, lateAfterOff, smallCutInOutage, outageMovesOnset, coverSplitsCut, lateRule, linesNotLent, freedStayApart, newRule,
+	oldPage, darkInPowerCut, lateAfterOff, smallCutInOutage, outageMovesOnset, coverSplitsCut, lateRule, linesNotLent, freedStayApart, newRule,
 	awaitedPages, lateGasps, removedRule, movedFromSilence, noMinute, ruleEndsCover, coverInOutage, repairedUnderCover,
-	fewLines, ruleMerges, remnantRings, holdRegroups, leaderRejudges,
+	fewLines, ruleMerges, holdRegroups, leaderRejudges,
 	lateBesideBlind, coverSplitsPage, followsRepaired, heirsInRulesPage, standingFoundAfterwards,
 }
 

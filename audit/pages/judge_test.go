@@ -65,8 +65,7 @@ type failure struct {
 	rule   rule
 	window int
 	what   string
-	page   page   // the one that it is about, if it is about one
-	beside []page // all that stand, unless it compares twins
+	page   page // the one that it is about, if it is about one
 }
 
 func (f *failure) String() string {
@@ -151,9 +150,7 @@ func (j *judge) outageSoFar() int {
 }
 
 func (j *judge) fail(broken rule, format string, args ...any) *failure {
-	f := failed(broken, j.now, format+". The pages are %v", append(args, j.pages())...)
-	f.beside = j.pages()
-	return f
+	return failed(broken, j.now, format+". The pages are %v", append(args, j.pages())...)
 }
 
 func failed(broken rule, window int, format string, args ...any) *failure {

@@ -17,7 +17,6 @@ func shows(t *testing.T, c *cause) {
 	knownbug.Shows(t, f != nil, "%v\n%v", s, f)
 }
 
-func TestKnownIssueAPageEndsThoughItsRepairedHalfHasFailedAgain(t *testing.T) { shows(t, spentPage) }
 func TestKnownIssueLinesThatJoinAnOldPageDoNotCountForTheirNode(t *testing.T) { shows(t, oldPage) }
 func TestKnownIssuePartOfAPortThatGoesDarkInAPowerCutNeverPages(t *testing.T) {
 	shows(t, darkInPowerCut)
@@ -31,7 +30,6 @@ func TestKnownIssueACutStaysUnpagedWhileOneOfTwoSilencesLasts(t *testing.T) { sh
 func TestKnownIssueANewRuleOverlooksALineThatJoinedAnAcknowledgedPage(t *testing.T) {
 	shows(t, newRule)
 }
-func TestKnownIssueWhatIsLeftOfAPageRingsAgainWithOlderTickets(t *testing.T) { shows(t, remnantRings) }
 func TestKnownIssueLinesThatWereRepairedInTheLastMinuteOfTheirUpToCount(t *testing.T) {
 	shows(t, repairedUnderCover)
 }

@@ -116,6 +116,8 @@ func TestPlainStoriesPass(t *testing.T) {
 		"hospitals; cut n0/p2-3; wait 11; cut n0/p1/0",
 		"splitters; cut n0/p2/8-15; wait 1; repair n0/p2; wait 8; cut n0/p2/16-31",
 		"splitters; cut n0/p0/16-31; wait 40; ack; cut n0/p0/0-7; wait 2; cut n0/p0/8-11",
+		"cut n0/p0-1/0-7; wait 1; repair n0/p1/0-7; wait 8; cut n0/p1/0-7",
+		"cut n0/p0/16-31; wait 1; repair n0/p0/22-31; wait 45; cut n0/p0-1/24-27",
 		"power n0/p0/0-7 0 0; cut n0/p0/8-31",
 		"cut n0/p0; wait 2; ack; retire n0/p0/0-7; wait 5; putback n0/p0/0-7; move n0/p0/8-15; failover",
 	} {

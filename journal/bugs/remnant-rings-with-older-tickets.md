@@ -8,6 +8,6 @@
 
 **Cause,** from reading. The node's page takes only the eight new lines, and is `spent` at once by its earlier height. Its remnant then joins the old ticket, which makes ten.
 
-**Still open.** A fix has not been tried. Let a page take the tickets of its place, and start its height anew when it rings.
+**Fix.** That of [the half-repaired page](half-repaired-page-ends-while-down.md) ended this too.
 
-**Test.** `TestKnownIssueWhatIsLeftOfAPageRingsAgainWithOlderTickets`.
+**Test.** That story is in `TestPlainStoriesPass`. It failed before.

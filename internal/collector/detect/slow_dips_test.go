@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -114,4 +115,18 @@ func TestADailyCycleHidesNoStepAtPollsOfAQuarterHour(t *testing.T) {
 	if got := (tale{hours: 40, move: fall, noise: 0.2, faultyFrom: 34}).tell(t, dslMargin, 900, 1); got != (outcome{}) {
 		t.Errorf("%+v", got)
 	}
+}
+
+// The step's second poll is half as far from the smoothed level, and that may now lag by a quarter of the other half.
+func TestKnownIssueAStepJustBeforeALearntDipIsOnlyBlind(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	var got outcome
+	for seed := range uint64(3) {
+		fall := func(hour float64) float64 { return evenings(7)(min(hour, 48)) + stepAt(64.9, 6)(hour) }
+		if one := (tale{hours: 66.5, move: fall, noise: 0.35, faultyFrom: 65.3}).tell(t, dslMargin, 300, seed); one != (outcome{}) {
+			got = one
+		}
+	}
+	knownbug.Shows(t, got != outcome{}, "%+v", got)
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -91,4 +92,16 @@ func TestASecondLostPollBringsBackAnOutageThatOnlyPaused(t *testing.T) {
 		}
 		b.within(1, lost)
 	}
+}
+
+// A healthy line loses two of six polls about once in a thousand times, even at the most loss that is allowed.
+func TestKnownIssueTwoLostPollsSoonAfterAnOutageAlert(t *testing.T) {
+	b, up, lost := newProbes(t, 4), every(300, constant(1)), every(300, with(constant(0), constant(1)))
+	b.alertsOf(30*30, up)
+	b.alertsOf(30*12, lost)
+	for _, polled := range []signal{up, up, lost, up, up} {
+		b.alertsOf(30, polled)
+	}
+	p := b.next(lost)[0]
+	knownbug.Shows(t, p < 1e-5, "the second loss gives p = %g", p)
 }
