@@ -12,10 +12,10 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | From the close to the set | [the path](the-path.md), [storms](storms.md), [when to stop](when-to-stop.md), [turnout](turnout.md), [worst attack](worst-attack.md), [late lists](late-lists.md), [failing leaders](failing-leaders.md), [delivering sets](delivering-sets.md), [missed windows](missed-windows.md), [storm return](storm-return.md), [window waits](window-waits.md), [elections and outages](elections-and-outages.md), [when a late list ends](when-a-late-list-ends.md), [addendum](addendum.md), [lists end at the cutoff](lists-end-at-the-cutoff.md), [reports at hand](reports-at-hand.md), [a leader is judged by its sets](a-leader-is-judged-by-its-sets.md), [one wire format](one-wire-format.md), [one answer in every form](one-answer-in-every-form.md), [pauses and elections](pauses-and-elections.md), [blind for no need](blind-for-no-need.md), [outages of any length](outages-of-any-length.md), [first set after an outage](first-set-after-an-outage.md), [shorter waits](shorter-waits.md), [storm bytes](storm-bytes.md), [where the time goes](where-the-time-goes.md), [the present goes first](the-present-goes-first.md), [the worst window](the-worst-window.md), [a storm through one leader](a-storm-through-one-leader.md), [a voter's start](a-voters-start.md) |
 | The alert rule | [rule safety](rule-safety.md), [rule power](rule-power.md) |
 | Committees and the inventory | [placement committees](placement-committees.md), [placement widening](placement-widening.md), [placement changes](placement-changes.md), [placement regions](placement-regions.md), [sites](sites.md), [inventory edits](inventory-edits.md), [overtaken edits](overtaken-edits.md), [facts](facts.md), [active faults](active-faults.md), [anchors](anchors.md), [moves known issues](moves-known-issues.md), [edits end no fault](edits-end-no-fault.md), [large edits](large-edits.md), [a line that returns](a-line-that-returns.md), [folded epochs](folded-epochs.md), [complete addresses](complete-addresses.md), [onsets around lost disks](onsets-around-lost-disks.md), [large edits in steps](large-edits-in-steps.md), [four losses closed](four-losses-closed.md), [large edits of lines](large-edits-of-lines.md) |
-| Probing | [probing](probing.md), [probing budget](probing-budget.md), [probing volleys](probing-volleys.md), [swells and lulls](swells-and-lulls.md), [spikes after a repair](spikes-after-a-repair.md), [probing limited](probing-limited.md), [probing escorts](probing-escorts.md), [alerts end with repairs](alerts-end-with-repairs.md), [quiet members](quiet-members.md), [checks within a stated limit](checks-within-a-stated-limit.md), [one budget of answers](one-budget-of-answers.md) |
+| Probing | [probing](probing.md), [probing budget](probing-budget.md), [probing volleys](probing-volleys.md), [swells and lulls](swells-and-lulls.md), [spikes after a repair](spikes-after-a-repair.md), [probing limited](probing-limited.md), [probing escorts](probing-escorts.md), [alerts end with repairs](alerts-end-with-repairs.md), [quiet members](quiet-members.md), [checks within a stated limit](checks-within-a-stated-limit.md), [one budget of answers](one-budget-of-answers.md), [four false incidents](four-false-incidents.md) |
 | A collector's feeds, files and cost | [fleet](fleet.md), [feeds](feeds.md), [otlp](otlp.md), [kafka](kafka.md), [kafka no search](kafka-no-search.md), [profiles and identity](profiles-and-identity.md), [exporters profiles](exporters-profiles.md), [collector late samples](collector-late-samples.md), [collector close](collector-close.md), [collector memory](collector-memory.md), [collector cost](collector-cost.md), [calm series](calm-series.md), [reserve memory](reserve-memory.md), [large files](large-files.md), [collector crashes](collector-crashes.md), [states and dropped samples](states-and-dropped-samples.md), [start without a cluster](start-without-a-cluster.md), [confirmed means synced](confirmed-means-synced.md), [guessed time](guessed-time.md), [slow pollers](slow-pollers.md), [two values at one time](two-values-at-one-time.md), [due series](due-series.md), [sample log](sample-log.md), [rows and runs](rows-and-runs.md), [a state that is still sought](a-state-that-is-still-sought.md), [series with no sample](series-with-no-sample.md), [relay](relay.md), [whole collector](whole-collector.md), [kafka scope](kafka-scope.md), [relay holds what is alive](relay-holds-what-is-alive.md), [one window for a late fault](one-window-for-a-late-fault.md), [testing at the last poll](testing-at-the-last-poll.md) |
 | A collector's test | [detection stated null](detection-stated-null.md), [detection counts and counters](detection-counts-and-counters.md), [detection spells and tails](detection-spells-and-tails.md), [detection spans](detection-spans.md), [beats places and renames](beats-places-and-renames.md), [caches and renumbering](caches-and-renumbering.md), [slow faults](slow-faults.md), [detection baseline rules](detection-baseline-rules.md), [blind until time tells](blind-until-time-tells.md), [last attempts at detection](last-attempts-at-detection.md), [errors before and after an alert](errors-before-and-after-an-alert.md), [totals of an unknown kind](totals-of-an-unknown-kind.md), [traffic is use](traffic-is-use.md), [scoreboard](scoreboard.md), [bursty totals on few lines](bursty-totals-on-few-lines.md), [habits and repairs](habits-and-repairs.md), [spells that hide a fault](spells-that-hide-a-fault.md), [dozing series](dozing-series.md), [places are tested](places-are-tested.md), [wrong answers closed](wrong-answers-closed.md), [four wrong answers that were left](four-wrong-answers-that-were-left.md), [feeds that fall behind](feeds-that-fall-behind.md) |
-| Incidents and pages | [incidents places](incidents-places.md), [incidents slow deaths](incidents-slow-deaths.md), [glance and labels](glance-and-labels.md), [pages too many](pages-too-many.md), [incidents opening](incidents-opening.md), [incidents late alerts](incidents-late-alerts.md), [paging outbox](paging-outbox.md), [reasons](reasons.md), [graphs](graphs.md), [reports](reports.md), [interface timings](interface-timings.md), [acknowledgements cover one outage](acknowledgements-cover-one-outage.md), [ends that alertmanager drops](ends-that-alertmanager-drops.md), [one place decides a page](one-place-decides-a-page.md), [where an incident happened](where-an-incident-happened.md), [off is not faulty](off-is-not-faulty.md), [policy and planned work](policy-and-planned-work.md), [ends that alertmanager drops again](ends-that-alertmanager-drops-again.md), [ranking and ticketing places](ranking-and-ticketing-places.md), [a repair needs witnesses](a-repair-needs-witnesses.md), [one page for an outage](one-page-for-an-outage.md), [a page belongs to its reason](a-page-belongs-to-its-reason.md), [many silences](many-silences.md), [incident storms](incident-storms.md), [off needs proof](off-needs-proof.md), [a storm's way to its pages](a-storms-way-to-its-pages.md) |
+| Incidents and pages | [incidents places](incidents-places.md), [incidents slow deaths](incidents-slow-deaths.md), [glance and labels](glance-and-labels.md), [pages too many](pages-too-many.md), [incidents opening](incidents-opening.md), [incidents late alerts](incidents-late-alerts.md), [paging outbox](paging-outbox.md), [reasons](reasons.md), [graphs](graphs.md), [reports](reports.md), [interface timings](interface-timings.md), [acknowledgements cover one outage](acknowledgements-cover-one-outage.md), [ends that alertmanager drops](ends-that-alertmanager-drops.md), [one place decides a page](one-place-decides-a-page.md), [where an incident happened](where-an-incident-happened.md), [off is not faulty](off-is-not-faulty.md), [policy and planned work](policy-and-planned-work.md), [ends that alertmanager drops again](ends-that-alertmanager-drops-again.md), [ranking and ticketing places](ranking-and-ticketing-places.md), [a repair needs witnesses](a-repair-needs-witnesses.md), [one page for an outage](one-page-for-an-outage.md), [a page belongs to its reason](a-page-belongs-to-its-reason.md), [the judge of pages](the-judge-of-pages.md), [many silences](many-silences.md), [incident storms](incident-storms.md), [off needs proof](off-needs-proof.md), [a storm's way to its pages](a-storms-way-to-its-pages.md) |
 | Suspects | [suspects framing](suspects-framing.md), [suspects polling](suspects-polling.md), [suspects hindsight](suspects-hindsight.md), [suspects vantage](suspects-vantage.md) |
 | The log, disks and recovery | [log recovery](log-recovery.md), [log storage](log-storage.md), [corrupt blocks](corrupt-blocks.md), [log latency](log-latency.md), [log slow disks](log-slow-disks.md), [false elections](false-elections.md), [late attempts](late-attempts.md), [shared clock errors](shared-clock-errors.md), [what a restore keeps](what-a-restore-keeps.md), [witnessed starts](witnessed-starts.md), [disks that fill together](disks-that-fill-together.md), [timed stops](timed-stops.md) |
 | Connections and access | [collector links](collector-links.md), [links](links.md), [reconnection](reconnection.md), [pacing by load](pacing-by-load.md), [handshakes](handshakes.md), [cpu budget](cpu-budget.md), [budget places](budget-places.md), [ending certificates](ending-certificates.md), [joining](joining.md), [config changes](config-changes.md), [trusting peers](trusting-peers.md), [tokens in a partition](tokens-in-a-partition.md), [roles and record](roles-and-record.md), [sign on](sign-on.md), [sign on shared grants](sign-on-shared-grants.md) |

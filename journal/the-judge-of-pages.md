@@ -44,7 +44,7 @@ The others page for nothing, twice, or for the wrong lines:
 | [A removed rule](bugs/removed-rule-pages-after-a-silence.md), [a line that leaves a silence](bugs/moved-line-pages-silenced-ones.md), [a repair under `--up-to`](bugs/repaired-lines-count-as-their-up-to-ends.md), [blind ports under `--up-to`](bugs/up-to-adds-blind-pages.md), [repaired lines that move](bugs/page-follows-repaired-lines.md), [lines that are put back](bugs/rules-page-takes-returned-lines.md), [a standing fault that is found afterwards](bugs/standing-fault-found-afterwards.md) | 1 each |
 | [A remnant with older tickets](bugs/remnant-rings-with-older-tickets.md), [a new leader and a new rule](bugs/new-leader-applies-rules-to-the-past.md) | Only on other seeds |
 
-55f26849 has since fixed the page whose repaired half fails again, and the remnant. The other 25 are open.
+55f26849 has since fixed the page whose repaired half fails again, and the remnant. The other 25 are open. A rerun of the first 3,000 seeds after that fix showed [one more](bugs/page-ends-beside-freed-lines.md), which had been counted with it.
 
 One more story met a known issue from before. None of these was tried on real processes, and their causes come from reading.
 

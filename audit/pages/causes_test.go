@@ -83,6 +83,10 @@ var (
 		name: "a fault whose alerts are late does not count with blind lines", rules: []rule{delayRemoves}, needs: [][]verb{{dark}, lateAlert},
 		example: "dark n0/p0/24-27; cut n0/p0/0-7; lag 60",
 	}
+	freedBesidePage = &cause{
+		name: "lines whose silence ends do not join their cut's page", rules: []rule{placeUnpaged}, needs: [][]verb{{silence}, {repair}},
+		example: "silence n0/p0 30; cut n0/p0-2/0-7; wait 45; repair n0/p2",
+	}
 	newRule = &cause{
 		name: "a new rule overlooks the lines of a place's page", rules: []rule{ruleUnpaged}, needs: [][]verb{anyRule, {wait}}, sign: endsWithRule,
 		example: "cut n0/p0-1/16-23; wait 1; ack; cut n0/p0/31; wait 11; hospitals",
@@ -164,7 +168,7 @@ var causes = []*cause{
 	oldPage, darkInPowerCut, lateAfterOff, smallCutInOutage, outageMovesOnset, coverSplitsCut, lateRule, linesNotLent, freedStayApart, newRule,
 	awaitedPages, lateGasps, removedRule, movedFromSilence, noMinute, ruleEndsCover, coverInOutage, repairedUnderCover,
 	fewLines, ruleMerges, holdRegroups, leaderRejudges,
-	lateBesideBlind, coverSplitsPage, followsRepaired, heirsInRulesPage, standingFoundAfterwards,
+	freedBesidePage, lateBesideBlind, coverSplitsPage, followsRepaired, heirsInRulesPage, standingFoundAfterwards,
 }
 
 // causeOf returns the first cause that fits a shrunk story, or nil.

@@ -64,6 +64,10 @@ func TestKnownIssueAStandingFaultPagesTwiceAfterAnOutageWithAPowerCut(t *testing
 	shows(t, standingFoundAfterwards)
 }
 
+func TestKnownIssueAPageEndsThoughLinesThatWereSilencedMakeTenWithItsRest(t *testing.T) {
+	shows(t, freedBesidePage)
+}
+
 func TestCausesWhoseKnownIssuesAreElsewhereStillShow(t *testing.T) {
 	for _, c := range []*cause{smallCutInOutage, ruleMerges} {
 		t.Run(c.name, func(t *testing.T) { shows(t, c) })
