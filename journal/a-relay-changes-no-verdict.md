@@ -34,3 +34,20 @@ Afterwards the members have other histories, and the truth decides:
 
 Recovery may take 60 polls, so that excuse is wide. The last rule is what finds blindness that lasts.
 Restarts are clean stops, and every line is polled each window. Crashes and slow polls are not drawn.
+
+## Results
+
+Seeds up to 260 and 1000 to 1200 were used in the work. The test fails on 0.7.0 for each of the seeds 0 to 3, given only the hooks for a simulated network. Here those four passed five times each.
+Of the unused seeds 2000 to 2441, 438 pass. There was no time for a thousand.
+
+| seed | what fails |
+| --- | --- |
+| 2394 | **A wrong answer.** A polled link goes down during a cut from Kafka, and the pollers stop before that ends. The line then reads healthy for one window. A state in the backlog probably passes for a sign of life. |
+| 2239, 2259 | The pollers stop soon after a job's rename. Behind Kafka a faulty line is blind one window sooner. |
+| 2369 | The pollers pause for minutes, and a second one begins as they resume. One member's mark for the late poll outlasts the quiet windows. |
+
+None of them is fixed, or has a smaller test. `QUORVET_ROUTE_SEEDS=2394-2394` plays one.
+
+The year of churn passed with 500 lines, in 4 to 12 MiB. With 100,000 it was stopped after day 156, for lack of time. It had lost no state, and held about 3.6 million series in 663 to 690 MiB from day 26 on.
+
+`BenchmarkAFedWindow` took 72 to 103 ms before the main fixes, and 72 to 97 after, in three alternate runs on a busy machine. That shows only that no cost is large.
