@@ -125,19 +125,20 @@ func (t wiring) byTier(least tier, lines lineset.Set) map[site]lineset.Set {
 }
 
 // makeUpPage counts some lines of rules' pages for a place. Its warning takes them, if it needs them to page.
+// A surge of scattered faults is no place, and takes none: their rules would take them straight back, for new pages.
 func (t *Tracker) makeUpPage(c *tracked, ruled []part) {
 	if c.pagedForPlace() {
 		c.lend(ruled...)
 	}
-	if c.Severity == Critical || len(ruled) == 0 {
+	if c.Severity == Critical || c.Scattered || len(ruled) == 0 {
 		return
 	}
 	ruled = slices.DeleteFunc(slices.Clone(ruled), func(p part) bool {
 		wouldFallSilent := c.muted.By != 0 && p.from.muted.By == 0
-		return wouldFallSilent || !p.from.holds(p.Cohort) || c.Scattered && t.pagesAmongScattered(p)
+		return wouldFallSilent || !p.from.holds(p.Cohort)
 	})
 	enough := func(lines int) bool {
-		return lines >= t.policy.PageLines || !c.Scattered && t.pagesWithSibling(c, lines)
+		return lines >= t.policy.PageLines || t.pagesWithSibling(c, lines)
 	}
 	if enough(c.Lines) || !enough(c.Lines+linesOfParts(ruled).Len()) {
 		return
@@ -148,12 +149,6 @@ func (t *Tracker) makeUpPage(c *tracked, ruled []part) {
 			t.merge(p.from, c)
 		}
 	}
-}
-
-// pagesAmongScattered reports whether a rule would take some lines of its page straight back from scattered faults, for a new page.
-func (t *Tracker) pagesAmongScattered(p part) bool {
-	byValue := slices.ContainsFunc(t.policy.Page, func(r PageRule) bool { return r.By == p.from.pagedLabel().Name })
-	return t.pagesAlone(p.Lines.First()) || byValue && t.meetsItsRule(p.from, p.Lines)
 }
 
 // holds reports whether an incident still has all of some lines. A port and its node may both want them.

@@ -47,3 +47,41 @@ func TestScatteredFaultsThatKeepComingRingNoRulesPageTwice(t *testing.T) {
 		}
 	}
 }
+
+// With slow polls, a page's lines show in different windows, and some are no longer young when the surge comes.
+func TestASurgeTakesNoLineOfAPageWhoseLinesShowedOneByOne(t *testing.T) {
+	const groups = 80
+	for seed := range uint64(12) {
+		random, s := rand.New(rand.NewPCG(seed, 81)), newScene(t, 400*node)
+		labels, onsets, size := map[string][]uint32{}, map[int][]uint32{}, 2+random.IntN(2)
+		spread := []int{4, 20, 45}[seed%3]
+		for n := range groups {
+			lines := every(2*port, 2*n*node, size)
+			labels[fmt.Sprint("splitter=", n)] = lines
+			for _, line := range lines {
+				at := random.IntN(spread)
+				onsets[at] = append(onsets[at], line)
+			}
+		}
+		s.label("page: [{by: splitter, "+[]string{"lines: 2}]", "share: 100%}]"}[seed%2], labels)
+		var down []uint32
+		for window := range spread + 6 {
+			if down = append(down, onsets[window]...); window >= spread {
+				down = append(down, uint32((2*window+1)*node))
+			}
+			s.play(1, seen{clear: down})
+		}
+		rung := map[string]int{}
+		for _, i := range s.saved {
+			if !i.Ruled {
+				continue
+			}
+			if rung[i.PagedFor] += i.pages; rung[i.PagedFor] != 1 || i.State != incident.Open || i.Lines != size {
+				t.Fatalf("seed %d: %q is %s, and its splitter has rung %d times", seed, i.Title(), i.State, rung[i.PagedFor])
+			}
+		}
+		if len(rung) != groups {
+			t.Errorf("seed %d: %d of %d splitters have paged", seed, len(rung), groups)
+		}
+	}
+}
