@@ -31,6 +31,7 @@ func (c *cluster) push(source int, p part, line uint32) {
 type heap struct {
 	lines   int    // loose lines and those of seeds
 	loose   int    // the former
+	ruled   int    // the loose lines that are in rules' pages
 	pieces  int    // the incidents that they would make if the site were not taken whole
 	paging  int    // the pieces that would page
 	thin    int    // the lines of the other pieces
@@ -48,6 +49,7 @@ type heap struct {
 func (h *heap) add(part heap) {
 	h.lines += part.lines
 	h.loose += part.loose
+	h.ruled += part.ruled
 	h.pieces += part.pieces
 	h.paging += part.paging
 	h.thin += part.thin
@@ -80,8 +82,8 @@ type grouping struct {
 	sure lineset.Mask
 	// leftover says that the lines are all of one incident, which is being taken apart.
 	leftover bool
-	// background is the share of all lines that are loose, but in no port that is.
-	background float64
+	// background is the share of all lines that are loose, but in no port that is. unruled leaves out those in rules' pages.
+	background, unruled float64
 
 	parts    []part
 	had      map[*tracked]*tally        // where the lines of incidents have been, as far as that was needed
@@ -94,7 +96,7 @@ type grouping struct {
 func (g *grouping) clusters(parts []part, seeds []*tracked) (clusters []*cluster, rest []part) {
 	g.parts = parts
 	for _, p := range parts {
-		g.count(p.Lines)
+		g.count(p)
 	}
 	if g.kind == Blind {
 		g.countUnheard()
@@ -136,17 +138,20 @@ func (g *grouping) draws(b *branch, from *tracked) bool {
 }
 
 // count adds some lines to the branches just above them.
-func (g *grouping) count(lines lineset.Set) {
-	sure := lines.In(g.sure)
+func (g *grouping) count(p part) {
+	sure := p.Lines.In(g.sure)
 	add := func(line uint32, n int) *branch {
 		b := g.holder(line)
 		b.lines, b.loose, b.pieces, b.thin, b.largest = b.lines+n, b.loose+n, b.pieces+n, b.thin+n, [2]int{1, 1}
+		if p.from != nil && p.from.Ruled {
+			b.ruled += n
+		}
 		return b
 	}
 	for line, n := range g.topology.counts(sure) {
 		add(line, n).sure = true
 	}
-	for line := range lines.Without(sure).All() {
+	for line := range p.Lines.Without(sure).All() {
 		b, alerts := add(line, 1), g.alertsOf(line)
 		b.e += float64(g.history.strength(line).Value())
 		b.alerts += alerts.last(recent).count()
@@ -194,6 +199,7 @@ func (g *grouping) measureBackground() {
 		for _, b := range branches {
 			if !b.dense() {
 				g.background += float64(b.lines) / float64(g.topology.Count())
+				g.unruled += float64(b.lines-b.ruled) / float64(g.topology.Count())
 			}
 		}
 	}
@@ -266,10 +272,14 @@ func (g *grouping) oneCause(b *branch) bool {
 }
 
 // standsOut reports whether the trouble elsewhere, such as modems that are switched off in the evening,
-// would seldom give any site of this size so many lines.
+// would seldom give any site of this size so many lines. It is also judged without rules' pages, so that those hide no later place.
 func (g *grouping) standsOut(b *branch) bool {
 	sites := float64(g.topology.Count()) / float64(b.size)
-	return b.dense() || unlikely(b.lines, g.background*float64(b.size)-float64(b.lines)/sites, sites)
+	against := func(background float64, lines int) bool {
+		return unlikely(lines, background*float64(b.size)-float64(lines)/sites, sites)
+	}
+	unruled := b.lines - b.ruled
+	return b.dense() || against(g.background, b.lines) || unruled >= 3 && against(g.unruled, unruled)
 }
 
 // unlikely reports whether chance would seldom give any of some sites so many lines. It uses Chernoff's bound for a Poisson count.

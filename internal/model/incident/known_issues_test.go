@@ -35,3 +35,13 @@ func TestKnownIssueARulesPageEndsWhenItsPortNeedsItsLines(t *testing.T) {
 	s.play(2, seen{clear: span(0, 10)})
 	knownbug.Shows(t, !s.saved[0].Paging(), "the hospital is down, and the pages are %q", s.titles())
 }
+
+// Such a port could be chance, so its lines are in no incident of a place, and the rule counts each by itself.
+func TestKnownIssueScatteredFaultsHideAFewLinesOfAPortFromALabelsRule(t *testing.T) {
+	s := newScene(t, 100*node)
+	s.label("page: [{label: tier=vip, lines: 3}]", map[string][]uint32{"tier=vip": span(0, 3)})
+	others := every(2*node, node, 40)
+	s.play(2, seen{clear: others})
+	s.play(60, seen{clear: slices.Concat(span(0, 3), others)})
+	knownbug.Shows(t, s.pages() == 0, "three labelled lines of a port have failed together, and there are %d pages", s.pages())
+}

@@ -85,3 +85,23 @@ func TestASurgeTakesNoLineOfAPageWhoseLinesShowedOneByOne(t *testing.T) {
 		}
 	}
 }
+
+// Lines that have paged for a rule are explained, so they are no background against which later ports would look like chance.
+func TestPortsPageForALabelThoughOthersHaveJustDoneSo(t *testing.T) {
+	const ports, size = 60, 4
+	for seed := range uint64(8) {
+		random, s := rand.New(rand.NewPCG(seed, 82)), newScene(t, 100*node)
+		var labelled []uint32
+		for n := range ports {
+			labelled = append(labelled, span(n*node, size)...)
+		}
+		s.label("page: [{label: tier=vip, lines: 4}]", map[string][]uint32{"tier=vip": labelled})
+		for failed := 0; failed < ports; {
+			failed = min(ports, failed+1+random.IntN(4))
+			s.play(1+random.IntN(2), seen{clear: labelled[:failed*size]})
+			if s.pages() != failed {
+				t.Fatalf("seed %d: %d ports have failed, and %d pages have rung: %q", seed, failed, s.pages(), s.titles())
+			}
+		}
+	}
+}
