@@ -36,7 +36,7 @@ Each row has 50 faults of pinged lines, on the seed 7001:
 
 No more faults were missed, and dead lines are found as soon.
 
-At polls of 5 minutes, a step of 5 to 8 dB within three hours of a learnt dip can pass for that dip. It is then only blind, and its line can alert in the dip that follows. That is `TestKnownIssueAStepJustBeforeALearntDipIsOnlyBlind`.
+At first the lag also excused a step's second poll, so a step near a learnt dip was only blind, and its line alerted in the dip. The table has that version. The lag now counts only until a first jump, and those 1.4 false lines are gone. Only the margins' rows at 5 minutes were run again.
 
 ## What failed
 

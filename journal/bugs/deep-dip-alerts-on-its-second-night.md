@@ -8,6 +8,6 @@
 
 **Fix.** The level may lag by a further quarter of the way that the trip has gone. A step from home has gone no way, so it shows as before.
 
-**Cost.** A step within a dip must be larger to count as one. At polls of 5 minutes, steps of a margin were blind for 6.8% of their time and not 4.2%, and one near a learnt dip can be [only blind](../four-false-incidents.md#the-price).
+**Cost.** A step within a dip must be larger to count as one. A first version also [blinded steps near a dip](../four-false-incidents.md#the-price), which `TestAStepJustBeforeALearntDipAlerts` guards.
 
 **Test.** `TestADeepSmoothDipIsLearntFromItsFirstNight`, which fails without the fix.

@@ -77,7 +77,10 @@ func (s *series) jumps(m *metric, previous float64) uint8 {
 		return jumpWindows * uint8(oneIf(math.Abs(b.Last-previous) > max(b.leap(m), s.swingNoise(m))))
 	}
 	gone := m.moveOf(float64(c.Away), b.Home.Level)
-	smooth := jumpTolerances*m.settling(b.Last) + lagShare*math.Abs(gone) + clip*b.Noise + min(b.Step, m.step)
+	smooth := jumpTolerances*m.settling(b.Last) + clip*b.Noise + min(b.Step, m.step)
+	if c.Trip.Jumps == 0 { // After a jump, the way that it has gone is the jump's own.
+		smooth += lagShare * math.Abs(gone)
+	}
 	return (c.Trip.Jumps + 1) * uint8(oneIf(math.Abs(b.Last-b.Home.Level-gone) > max(smooth, s.swingNoise(m))))
 }
 

@@ -4,7 +4,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -117,16 +116,14 @@ func TestADailyCycleHidesNoStepAtPollsOfAQuarterHour(t *testing.T) {
 	}
 }
 
-// The step's second poll is half as far from the smoothed level, and that may now lag by a quarter of the other half.
-func TestKnownIssueAStepJustBeforeALearntDipIsOnlyBlind(t *testing.T) {
+// The step's second poll is only half as far from the smoothed level, which a dip's lag would excuse.
+func TestAStepJustBeforeALearntDipAlerts(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	var got outcome
+	fall := func(hour float64) float64 { return evenings(7)(min(hour, 48)) + stepAt(64.9, 6)(hour) }
 	for seed := range uint64(3) {
-		fall := func(hour float64) float64 { return evenings(7)(min(hour, 48)) + stepAt(64.9, 6)(hour) }
-		if one := (tale{hours: 66.5, move: fall, noise: 0.35, faultyFrom: 65.3}).tell(t, dslMargin, 300, seed); one != (outcome{}) {
-			got = one
+		if got := (tale{hours: 66.5, move: fall, noise: 0.35, faultyFrom: 65.3}).tell(t, dslMargin, 300, seed); got != (outcome{}) {
+			t.Errorf("seed %d: %+v", seed, got)
 		}
 	}
-	knownbug.Shows(t, got != outcome{}, "%+v", got)
 }
