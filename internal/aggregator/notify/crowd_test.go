@@ -327,3 +327,40 @@ func (c *crowd) shake(t *testing.T, random *rand.Rand) {
 		}
 	}
 }
+
+func TestACrowdsPagesThatRangBetweenTwoOfAlertmanagersSilencesEnd(t *testing.T) {
+	lengthy.Test(t)
+	const pages = 4000
+	withCrowd(t, pages, func(t *testing.T, c *crowd) {
+		c.manager.suppress(true)
+		c.Play(3, c.vips...)
+		c.manager.suppress(false)
+		c.Play(2, c.vips...)
+		c.manager.suppress(true)
+		for id := range incident.ID(50) {
+			c.Must(t, acknowledgement(1+2*id))
+		}
+		c.Play(9, c.vips...)
+		c.manager.suppress(false)
+		c.Play(10, c.vips...)
+		if wrong := c.wrong(); len(wrong) > 0 {
+			t.Errorf("%q are wrong", wrong)
+		}
+	})
+}
+
+func TestNewPagesWaitForOnePostAtMostOnASlowPath(t *testing.T) {
+	const standing, later = 600, 12
+	withCrowd(t, standing+later, func(t *testing.T, c *crowd) {
+		c.Play(3, c.vips[:standing]...)
+		c.manager.with(func() { c.manager.postTime = 3 * time.Second })
+		c.Play(4, c.vips[:standing]...) // The first wave finds out how slow it is.
+		for down := standing + 1; down <= standing+later; down++ {
+			c.Play(1, c.vips[:down]...)
+			time.Sleep(7 * time.Second) // The post that is under way, and its own
+			if wrong := c.wrong(); len(wrong) > 0 {
+				t.Fatalf("%q are wrong", wrong)
+			}
+		}
+	})
+}

@@ -88,3 +88,19 @@ func TestKnownIssueAnAcknowledgedPageRingsWhenAlertmanagerReturnsBehindAProxy(t 
 		})
 	}
 }
+
+// Alertmanager holds an end until its group's turn, and drops it if it is silenced by then. Its list no longer shows that alert.
+func TestKnownIssueASilenceInAlertmanagerJustAfterAPagesEndSwallowsIt(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(3, port...)
+		c.Must(t, acknowledgement(1))
+		time.Sleep(3 * time.Second)
+		m.silencePages()
+		c.Play(2, port...)
+		m.with(func() { m.silences = nil })
+		c.Play(20, port...)
+		var open int
+		m.with(func() { open = len(m.open) })
+		knownbug.Shows(t, open > 1, "beside the ticket, the receivers have %d pages open", open-1)
+	})
+}

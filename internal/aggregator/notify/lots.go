@@ -72,6 +72,8 @@ type census struct {
 	sizes [lotCount]int // It leaves out ends that need nothing more.
 	// These have news: of any alert, and of an end.
 	news, ends lots
+	// unheard have alerts that Alertmanager has suppressed from their start. If one rang unseen between two lists, its end could be lost.
+	unheard lots
 }
 
 func (r *receiver) census(b *bulletin) (c census) {
@@ -85,6 +87,10 @@ func (r *receiver) census(b *bulletin) (c census) {
 		}
 		c.news[lot] = c.news[lot] || news
 		c.ends[lot] = c.ends[lot] || news && e.state != state.NoticeFiring
+		if e.state == state.NoticeFiring && !e.notice.Heard {
+			reach, listed := r.reach[e.labels]
+			c.unheard[lot] = c.unheard[lot] || listed && !reach.rings
+		}
 	}
 	return c
 }
@@ -102,11 +108,48 @@ func (c *census) size(of *lots) (alerts int) {
 type turns struct {
 	toRepeat, toCheck int
 	repeated          time.Time
+	listed            [lotCount]time.Time
+}
+
+func (t *turns) noteListed(chosen *lots) {
+	for lot, is := range chosen {
+		if is {
+			t.listed[lot] = time.Now()
+		}
+	}
+}
+
+// overdue returns those of some lots that have not been listed for as long as resend.
+func (t *turns) overdue(watched *lots) *lots {
+	var due lots
+	for lot, is := range watched {
+		due[lot] = is && time.Since(t.listed[lot]) >= resend
+	}
+	return &due
+}
+
+// untilOverdue returns how soon the first of some lots will be.
+func (t *turns) untilOverdue(watched *lots) time.Duration {
+	next := lifetime
+	for lot, is := range watched {
+		if is {
+			next = min(next, max(retry, resend-time.Since(t.listed[lot])))
+		}
+	}
+	return next
+}
+
+// mostRepeated is how many alerts a round may repeat. They must fit into its waves, or their lots would not be listed.
+func (r *receiver) mostRepeated() int {
+	if r.waveSize() == batchSize {
+		return mostWaves / 2 * batchSize
+	}
+	return mostListed
 }
 
 // repeat chooses the lots to send again.
-func (t *turns) repeat(c *census) (chosen lots) {
-	due := min(mostListed, max(0, time.Since(t.repeated).Seconds()*repeatRate))
+func (t *turns) repeat(c *census, most int) (chosen lots) {
+	due := min(float64(most), max(0, time.Since(t.repeated).Seconds()*repeatRate))
 	total := 0
 	for _, size := range c.sizes {
 		total += size
@@ -114,7 +157,7 @@ func (t *turns) repeat(c *census) (chosen lots) {
 	room := int(due)
 	if total <= batchSize {
 		room = total
-	} else if room == mostListed { // Even a larger lot gets its turn.
+	} else if room == most { // Even a larger lot gets its turn.
 		room = max(room, c.sizes[t.toRepeat])
 	}
 	for !chosen[t.toRepeat] && c.sizes[t.toRepeat] <= room {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/model/state"
 )
@@ -19,11 +20,13 @@ const (
 	postsAtOnce = 4
 	// mostWaves is how many a round sends before it sees to the ends.
 	mostWaves = 8
+	// slowBatch is the time for one, beyond which a page would wait too long behind several, or they would time out.
+	slowBatch = time.Second
 )
 
-// waveSize is one batch after a failure, since an Alertmanager may be too slow to take several in time.
+// waveSize is one batch while Alertmanager is slow, and after a failure, which may have had that cause.
 func (r *receiver) waveSize() int {
-	if !r.works() {
+	if r.slow || !r.works() {
 		return batchSize
 	}
 	return postsAtOnce * batchSize
@@ -176,6 +179,7 @@ func (r *receiver) sendWave(ctx context.Context, wave []alert) (failure error) {
 	}
 	batches := slices.Collect(slices.Chunk(wave, batchSize))
 	failures := make([]error, len(batches))
+	began := time.Now()
 	var posting sync.WaitGroup
 	for at, batch := range batches {
 		posting.Go(func() {
@@ -184,6 +188,9 @@ func (r *receiver) sendWave(ctx context.Context, wave []alert) (failure error) {
 		})
 	}
 	posting.Wait()
+	if len(wave) >= batchSize { // The time of fewer is mostly the round trip.
+		r.slow = time.Since(began)*batchSize > slowBatch*time.Duration(len(wave))
+	}
 	for _, err := range failures {
 		if err != nil && (failure == nil || invalid(failure)) {
 			failure = err

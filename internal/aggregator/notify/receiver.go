@@ -86,6 +86,8 @@ type receiver struct {
 	turns turns
 	// behind says that the last round has left alerts to fire, so none is repeated.
 	behind bool
+	// slow says that the last large wave took over slowBatch for each batch.
+	slow bool
 	// looked is the last bulletin whose pages have been sent, or are being.
 	looked *bulletin
 }
@@ -143,7 +145,7 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	r.round++
 	var chosen lots
 	if !r.behind {
-		chosen = r.turns.repeat(new(r.census(b)))
+		chosen = r.turns.repeat(new(r.census(b)), r.mostRepeated())
 	}
 	if r.behind, err = r.fire(ctx, &chosen); err != nil && !invalid(err) { // First, so that a page waits for nothing.
 		r.behind = false
@@ -170,6 +172,9 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	}
 	c := r.census(r.latest.Load())
 	left := r.turns.check(&c, &chosen, &c.ends) || r.behind || r.turns.check(&c, &chosen, &c.news)
+	if !left {
+		r.turns.check(&c, &chosen, r.turns.overdue(&c.unheard))
+	}
 	if !chosen.none() {
 		if failure := r.check(ctx, &chosen); failure != nil && !invalid(failure) {
 			return 0, failure
@@ -190,7 +195,7 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	if left {
 		return 0, err
 	}
-	return max(min(toNotify, toSettle), restAfter(len(b.entries))), err
+	return max(min(toNotify, toSettle, r.turns.untilOverdue(&c.unheard)), restAfter(len(b.entries))), err
 }
 
 // begin forgets what earlier runs were told.
@@ -214,6 +219,7 @@ func (r *receiver) check(ctx context.Context, chosen *lots) error {
 	var shown []shownAlert
 	var listErr error
 	r.lists++
+	r.turns.noteListed(chosen)
 	if err := r.aside(ctx, func() { shown, listErr = r.shownIn(ctx, chosen) }); err != nil && !invalid(err) {
 		return err
 	}
