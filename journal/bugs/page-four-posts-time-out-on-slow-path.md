@@ -7,7 +7,8 @@
 **Cause.** One good round brought back four posts at once, which shared the path and each had 10 s.
 
 **Fix.** Posts go one at a time for as long as a batch takes over a second. A round then repeats fewer alerts, so that it still gets to list them.
+New alerts then go without repeats, and a round of repeats begins with one batch, which shows how slow the path is.
 
 **Test.** `TestNewPagesWaitForOnePostAtMostOnASlowPath`.
 
-**Cost.** The first wave after a path has slowed can still time out.
+**Cost.** One more round trip for a round of repeats. A storm on a path that has only just slowed can still time out once.

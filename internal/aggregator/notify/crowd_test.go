@@ -354,7 +354,7 @@ func TestNewPagesWaitForOnePostAtMostOnASlowPath(t *testing.T) {
 	withCrowd(t, standing+later, func(t *testing.T, c *crowd) {
 		c.Play(3, c.vips[:standing]...)
 		c.manager.with(func() { c.manager.postTime = 3 * time.Second })
-		c.Play(4, c.vips[:standing]...) // The first wave finds out how slow it is.
+		c.Play(1, c.vips[:standing]...)
 		for down := standing + 1; down <= standing+later; down++ {
 			c.Play(1, c.vips[:down]...)
 			time.Sleep(7 * time.Second) // The post that is under way, and its own

@@ -18,8 +18,8 @@ const (
 	batchSize = 256
 	// postsAtOnce keeps Alertmanager busy while posts and their answers are on their way.
 	postsAtOnce = 4
-	// mostWaves is how many a round sends before it sees to the ends.
-	mostWaves = 8
+	// mostWaves is how many a round sends before it sees to the ends. They have room for mostListed, though the first is small.
+	mostWaves = 9
 	// slowBatch is the time for one, beyond which a page would wait too long behind several, or they would time out.
 	slowBatch = time.Second
 )
@@ -76,7 +76,7 @@ func (r *receiver) fire(ctx context.Context, repeat *lots) (left bool, failure e
 		return false, r.probe(ctx)
 	}
 	for waves := 0; len(due) > 0 && waves < mostWaves; waves++ {
-		wave := due[:min(len(due), r.waveSize())]
+		wave := r.nextWave(due, waves == 0)
 		if err := r.fireWave(ctx, wave); invalid(err) {
 			failure = err
 		} else if err != nil {
@@ -88,6 +88,18 @@ func (r *receiver) fire(ctx context.Context, repeat *lots) (left bool, failure e
 		}
 	}
 	return len(due) > 0, failure
+}
+
+// nextWave returns the first of some alerts that are due.
+func (r *receiver) nextWave(due []*entry, first bool) []*entry {
+	wave := due[:min(len(due), r.waveSize())]
+	switch repeats := slices.IndexFunc(wave, func(e *entry) bool { return r.told[e.labels].annotations != nil }); {
+	case repeats == 0 && first: // Nothing is urgent, so one batch finds out whether the path has slowed.
+		return wave[:min(len(wave), batchSize)]
+	case repeats > 0 && r.slow: // New alerts would arrive only with the rest of their batch.
+		return wave[:repeats]
+	}
+	return wave
 }
 
 func (r *receiver) fireWave(ctx context.Context, wave []*entry) error {
