@@ -33,7 +33,7 @@ Afterwards the members have other histories, and the truth decides:
 - After eight quiet windows, no member is blind for a reason that needs an operator.
 
 Recovery may take 60 polls, so that excuse is wide. The last rule is what finds blindness that lasts.
-Restarts are clean stops, and every line is polled each window. Crashes and slow polls are not drawn.
+Restarts are clean stops, and every line is polled each window. Crashes, slow polls and second links are not drawn.
 
 ## Results
 
@@ -44,6 +44,7 @@ Of the unused seeds 2000 to 2441, 438 pass. There was no time for a thousand.
 | --- | --- |
 | 2394 | **A wrong answer.** A polled link goes down during a cut from Kafka, and the pollers stop before that ends. The line then reads healthy for one window. A state in the backlog probably passes for a sign of life. |
 | 2239, 2259 | The pollers stop soon after a job's rename. Behind Kafka a faulty line is blind one window sooner. |
+| 4, in one run | After repeated writes and cuts from Kafka, one member doubts a state for good. That run was of a trial build, and was not traced. |
 | 2369 | The pollers pause for minutes, and a second one begins as they resume. One member's mark for the late poll outlasts the quiet windows. |
 
 None of them is fixed, or has a smaller test. `QUORVET_ROUTE_SEEDS=2394-2394` plays one.

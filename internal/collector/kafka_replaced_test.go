@@ -3,6 +3,7 @@ package collector
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/support/lengthy"
@@ -193,5 +194,43 @@ func TestAReplacedStateIsNotRevivedOnceItHasBeenDropped(t *testing.T) {
 		wantLetters(p.t, play("C"), `\.+`)
 		set("C", "los")
 		wantLetters(p.t, play("C"), `A+`)
+	})
+}
+
+func TestARestartTakesNoDeadLinkForReplacedByOneThatRanBesideIt(t *testing.T) {
+	data, config := t.TempDir(), rules{"link_up": {OnChange: true}}
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchWith(t, data, assignment(0, names(0, 1)), config)
+		play := func(windows int, serials ...string) string {
+			before := len(b.sent())
+			for range windows {
+				for _, serial := range serials {
+					b.write("link,line=L0,serial=%s in_errors=7i", serial)
+				}
+				time.Sleep(window)
+			}
+			return story(b.sent()[before:], 0)
+		}
+		b.write(`link,line=L0,serial=A up=1`)
+		play(30, "A")
+		play(25, "A", "B")
+		b.write(`link,line=L0,serial=B up=1`)
+		time.Sleep(time.Second)
+		b.write(`link,line=L0,serial=A up=0`)
+		wantLetters(t, play(30, "B"), `A+`)
+		b.stop()
+		b = newBenchWith(t, data, assignment(0, names(0, 1)), config)
+		wantLetters(t, play(10, "B"), `[A?]+`)
+	})
+}
+
+func TestALinkWhoseCountersHaveMovedAlertsWhenItIsSentAsDown(t *testing.T) {
+	inModemPlant(t, 0, nil, func(p *plant, set func(_, _ string), play func(...string) string) {
+		set("A", "up")
+		set("B", "up")
+		play("A")
+		play("B")
+		set("A", "los")
+		wantLetters(p.t, play("B"), `A+`)
 	})
 }

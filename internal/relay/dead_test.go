@@ -124,6 +124,34 @@ func TestAStateIsReplacedOnlyIfItsPollsWere(t *testing.T) {
 	}
 }
 
+func TestADeadLinkIsNotReplacedByOneThatRanBesideIt(t *testing.T) {
+	for _, jobs := range [][]string{{"a"}, {"a", "b", "c", "d"}} {
+		c := newCalendar(t, 1)
+		poll := func(labels ...string) {
+			for range 30 {
+				for _, one := range labels {
+					c.send("errors", one, 0)
+				}
+				c.pass(time.Minute)
+			}
+		}
+		c.send("link", "job=a,uplink=fibre", 1)
+		if len(jobs) > 1 { // Otherwise the backup's first state comes after the cut.
+			c.send("link", "job=a,uplink=lte", 1)
+		}
+		poll("job=a,uplink=fibre", "job=a,uplink=lte")
+		fibre := c.send("link", "job=a,uplink=fibre", 2)
+		for _, job := range jobs {
+			c.pass(time.Second)
+			c.send("link", "job="+job+",uplink=lte", 1)
+			poll("job=" + job + ",uplink=lte")
+			if fibre.replaced {
+				t.Fatalf("under the job %s of %v, the dead link is taken for replaced", job, jobs)
+			}
+		}
+	}
+}
+
 func TestAStateStaysHoweverFullTheRelayIs(t *testing.T) {
 	c := newCalendar(t, 1)
 	state := c.send("link", "", 1)

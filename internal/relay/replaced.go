@@ -55,17 +55,16 @@ func (h *shelf) review(alike []*series, polls *polledLabels, now second) {
 				continue
 			}
 			from, to := h.identity(old).Rest, rest
-			witnessed := polls.hadAll(from, to)
 			if from == to { // They differ only in their pollers.
 				from, to = old.Labels, next.Labels
 			}
-			if old.replaced || !witnessed || !polls.changed(from, to) {
+			if old.replaced || !polls.changed(from, to) {
 				continue
 			}
 			if next.replaced && polls.firstUnpolled(next.Labels) == "" { // The polls have gone back to its labels.
 				next.revive(now)
 			}
-			old.replaced = !next.replaced && h.follows(next, old, alike)
+			old.replaced = !next.replaced && h.follows(next, old, alike) && polls.succeeded(h.identity(old).Rest, rest, alike)
 		}
 	}
 }
@@ -88,7 +87,11 @@ func (h *shelf) dropReplaced(alike []*series, now second) {
 	for _, s := range alike {
 		outlived := func(other *series) bool { return other.replaced && other.born > s.born }
 		settled := s.replaced && now.since(s.heard) > settledAfter
-		if settled && slices.ContainsFunc(alike, outlived) && (s.measured() || s.addsNoValue(alike)) {
+		// It may be all that shows another state to be a second link, and no forerunner of its own successors.
+		ranBeside := func(other *series) bool {
+			return !other.replaced && s.born.since(other.born) >= -lastWord && h.identity(other).Rest != h.identity(s).Rest
+		}
+		if settled && slices.ContainsFunc(alike, outlived) && !slices.ContainsFunc(alike, ranBeside) && (s.measured() || s.addsNoValue(alike)) {
 			h.drop(s)
 		}
 	}
@@ -154,11 +157,24 @@ func (p *polledLabels) shareNameWith(others []*series) bool {
 	return false
 }
 
-// hadAll reports whether, in each label in which two sets differ, some series that has ended has the first's value.
-func (p *polledLabels) hadAll(from, to identities.Labels) bool {
+// succeeded reports whether, in each label in which two sets differ, polls with the first's value ended before anything began with the second's.
+// That includes the states which are compared, though a new modem's first word may come just before the old one's last poll.
+func (p *polledLabels) succeeded(from, to identities.Labels, states []*series) bool {
 	for name := range (from + "," + to).All() {
-		old := from.Get(name)
-		if old != to.Get(name) && !slices.ContainsFunc(p.ended, func(s *series) bool { return s.Labels.Get(name) == old }) {
+		old, now := from.Get(name), to.Get(name)
+		if old == now {
+			continue
+		}
+		var ended second
+		for _, s := range p.ended {
+			if s.Labels.Get(name) == old {
+				ended = max(ended, s.heard)
+			}
+		}
+		beganBefore := func(all []*series, by time.Duration) bool {
+			return slices.ContainsFunc(all, func(s *series) bool { return s.Labels.Get(name) == now && ended.since(s.born) > by })
+		}
+		if ended == 0 || beganBefore(p.series, 0) || beganBefore(p.ended, 0) || beganBefore(states, lastWord) {
 			return false
 		}
 	}

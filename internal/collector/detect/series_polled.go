@@ -69,6 +69,7 @@ func (d *Detector) polledWith(r ref, name, value string) bool {
 }
 
 // wasPolledWith returns when a state's line is known to have been polled with a label, besides the present.
+// A saved series only adds to what this run has seen. By itself it would not say which other labels were polled beside it.
 func (d *Detector) wasPolledWith(r ref, name, value string) period {
 	_, o := d.bound(r)
 	known := never
@@ -76,6 +77,9 @@ func (d *Detector) wasPolledWith(r ref, name, value string) period {
 		if p.rest.Get(name) == value {
 			known = known.join(p.period)
 		}
+	}
+	if known == never {
+		return never
 	}
 	for _, polled := range d.index[o.Line].refs {
 		if _, its := d.bound(polled); d.hasPolledLabel(r, polled, name, value) && d.isRetired(polled) {

@@ -138,6 +138,9 @@ func (d *Detector) replaces(sibling, r ref) bool {
 // sawRelabelling reports whether another metric of a state's line has gone from its labels to a sibling's.
 func (d *Detector) sawRelabelling(r ref, sibling *binding) bool {
 	_, o := d.bound(r)
+	if sentSince := o.Source.Newest.Time > sibling.Source.Newest.Time+lastWord; sentSince {
+		return false
+	}
 	return slices.ContainsFunc(d.index[o.Line].refs, func(polled ref) bool {
 		_, witness := d.bound(polled)
 		return polled.metric != r.metric && witness.Source.Relabelled(o.Source.Rest, sibling.Source.Rest)
