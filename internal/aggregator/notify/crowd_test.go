@@ -39,6 +39,7 @@ type crowdManager struct {
 	suppressed     bool // its receivers are told nothing
 	limit          int  // on the pages that it keeps under their usual name, or 0
 	usual          int
+	refusedNode    string // The next post with an alert of this node gets 400.
 	// postTime, if set, is how long a post takes for each one that is under way.
 	postTime time.Duration
 	posting  atomic.Int64
@@ -55,6 +56,10 @@ func (m *crowdManager) RoundTrip(r *http.Request) (*http.Response, error) {
 	case "POST alerts":
 		var alerts []alert
 		must.Do(json.NewDecoder(r.Body).Decode(&alerts))
+		if m.refusedNode != "" && slices.ContainsFunc(alerts, func(a alert) bool { return a.Labels["node"] == m.refusedNode }) {
+			m.refusedNode = ""
+			return &http.Response{StatusCode: http.StatusBadRequest, Body: http.NoBody}, nil
+		}
 		m.take(alerts)
 	case "GET alerts":
 		answer = m.list(r.URL.Query().Get("filter"))
@@ -360,6 +365,24 @@ func TestNewPagesWaitForOnePostAtMostOnASlowPath(t *testing.T) {
 			time.Sleep(7 * time.Second) // The post that is under way, and its own
 			if wrong := c.wrong(); len(wrong) > 0 {
 				t.Fatalf("%q are wrong", wrong)
+			}
+		}
+	})
+}
+
+func TestAPageWhosePostIsRefusedInACrowdIsSentAgainAtOnce(t *testing.T) {
+	lengthy.Test(t)
+	const pages, later = 3000, 3
+	withCrowd(t, pages, func(t *testing.T, c *crowd) {
+		c.Play(2, c.vips[later:]...)
+		for next := later - 1; next >= 0; next-- {
+			c.manager.with(func() { c.manager.refusedNode = fmt.Sprint("n", next) })
+			c.Play(1, c.vips[next:]...)
+			time.Sleep(3 * time.Second)
+			var left string
+			c.manager.with(func() { left = c.manager.refusedNode })
+			if wrong := c.wrong(); len(wrong) > 0 || left != "" {
+				t.Fatalf("%q are wrong, and a refusal is left for %q", wrong, left)
 			}
 		}
 	})

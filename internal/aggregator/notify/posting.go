@@ -22,6 +22,8 @@ const (
 	mostWaves = 9
 	// slowBatch is the time for one, beyond which a page would wait too long behind several, or they would time out.
 	slowBatch = time.Second
+	// After mostRefusals in a row an alert waits for its lot's turn, so that invalid ones cannot fill every round.
+	mostRefusals = 10
 )
 
 // waveSize is one batch while Alertmanager is slow, and after a failure, which may have had that cause.
@@ -38,17 +40,21 @@ type told struct {
 	round       uint32      // in which that was
 	dueInList   uint32      // the first list that must have it, since it has been taken, or 0 once one has come
 	stage       stage       // when its lot was last looked at
+	refusals    uint8       // of its last posts, in a row
 }
+
+// isToRetry reports whether its last post was called invalid, so that Alertmanager may not have it.
+func (t told) isToRetry() bool { return t.refusals > 0 && t.refusals < mostRefusals }
 
 // canCheck is false for a notice that is held back, or has yet to fire.
 func (t told) canCheck(e *entry) bool {
 	return e.state != state.NoticeUnconfirmed && (e.state != state.NoticeFiring || t.annotations != nil)
 }
 
-// toFire returns the firing alerts that this run lacks: pages before tickets, and the newest first. Those that have new
-// annotations follow, and those of some lots that are to be repeated.
+// toFire returns the firing alerts that this run lacks: pages before tickets, and the newest first. Those that were refused
+// follow, then those with new annotations, and those of some lots that are to be repeated.
 func (r *receiver) toFire(b *bulletin, repeat *lots) (due []*entry) {
-	var pages, tickets []*entry
+	var pages, tickets, refused []*entry
 	for at := range b.entries {
 		e := &b.entries[at]
 		switch t := r.told[e.labels]; {
@@ -57,6 +63,8 @@ func (r *receiver) toFire(b *bulletin, repeat *lots) (due []*entry) {
 			pages = append(pages, e)
 		case t.annotations == nil:
 			tickets = append(tickets, e)
+		case t.round != r.round && t.isToRetry():
+			refused = append(refused, e)
 		case !bytes.Equal(t.annotations, e.of.annotations), t.round != r.round && repeat.has(e.labels):
 			due = append(due, e)
 		}
@@ -65,7 +73,7 @@ func (r *receiver) toFire(b *bulletin, repeat *lots) (due []*entry) {
 		slices.Reverse(pages)
 		slices.Reverse(tickets)
 	}
-	return slices.Concat(pages, tickets, due)
+	return slices.Concat(pages, tickets, refused, due)
 }
 
 // fire sends what toFire gives, and reports whether some is left for the next round. If there is nothing, it tests the path.
@@ -111,7 +119,9 @@ func (r *receiver) fireWave(ctx context.Context, wave []*entry) error {
 		t := r.told[e.labels]
 		t.annotations, t.round, t.dueInList = e.of.annotations, r.round, 0
 		if err == nil {
-			t.dueInList = r.lists + 1
+			t.dueInList, t.refusals = r.lists+1, 0
+		} else {
+			t.refusals = min(t.refusals+1, mostRefusals)
 		}
 		r.told[e.labels] = t
 		r.noteFired(e.labels)
