@@ -65,8 +65,11 @@ var Mutants = map[string][]Patch{
 	"minority-off":   {{"internal/model/fdr/merge.go", "int(w.off[line]) >= need", "int(w.off[line]) >= need-1"}},
 	"off-is-healthy": {{"internal/model/fdr/merge.go", "view.Off = append(view.Off, uint32(line))", ""}},
 	"off-is-blind":   {{"internal/model/fdr/merge.go", "w.off[line]++", "_ = line"}},
-	"minority-place": {{"internal/model/fdr/places.go", "votes >= r.need && e >= r.least {", "votes >= r.need-1 {\ne = max(e, r.Calibrate(said[0].P))"}},
-	"no-dead-places": {{"internal/model/pooled/rank.go", "sum.lines < size", "sum.lines <= size"}},
+	"minority-place": {
+		{"internal/model/fdr/places.go", "for len(lists) >= r.need {", "for enough := len(lists) >= r.need; enough && len(lists) > 0; {"},
+		{"internal/model/fdr/places.go", "e >= r.least {", "len(votes) >= max(1, r.need-1) {\ne = max(e, r.Calibrate(slices.Min(votes)))"},
+	},
+	"no-dead-places": {{"internal/model/pooled/rank.go", "sums[i].lines < size", "sums[i].lines <= size"}},
 	"no-late-alerts": {{"internal/model/state/late.go", "complete bool) *Late {", "complete bool) *Late {\nalerts = nil"}},
 	// The set waits for every report, or for the cutoff.
 	"waits-for-all": {{"internal/aggregator/window/tally.go", "t.steppedAt = m.now", `for _, c := range t.committees {
