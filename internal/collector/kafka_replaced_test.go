@@ -234,3 +234,36 @@ func TestALinkWhoseCountersHaveMovedAlertsWhenItIsSentAsDown(t *testing.T) {
 		wantLetters(p.t, play("B"), `A+`)
 	})
 }
+
+func TestAnOldPollAfterARestartTakesNoDeadLinkForReplaced(t *testing.T) {
+	data, config := t.TempDir(), rules{"link_up": {OnChange: true}}
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchWith(t, data, assignment(0, names(0, 1)), config)
+		play := func(windows int, job string, uplinks ...string) string {
+			before := len(b.sent())
+			for range windows {
+				for _, uplink := range uplinks {
+					b.write("link,line=L0,job=%s,uplink=%s in_errors=7i", job, uplink)
+				}
+				time.Sleep(window)
+			}
+			return story(b.sent()[before:], 0)
+		}
+		b.write(`link,line=L0,job=old,uplink=fibre up=1`)
+		play(30, "old", "fibre")
+		renamed := b.now()
+		b.write(`link,line=L0,job=new,uplink=fibre up=1`)
+		play(30, "new", "fibre")
+		play(25, "new", "fibre", "lte")
+		b.write(`link,line=L0,job=new,uplink=lte up=1`)
+		time.Sleep(time.Second)
+		b.write(`link,line=L0,job=new,uplink=fibre up=0`)
+		wantLetters(t, play(30, "new", "lte"), `A+`)
+		b.stop()
+		b = newBenchWith(t, data, assignment(0, names(0, 1)), config)
+		play(1, "new", "lte")
+		// A relay tells of the last poll under the old job in this way.
+		b.write("link,line=L0,job=old,uplink=fibre in_errors=7i %d", renamed.Add(-window).UnixMilli())
+		wantLetters(t, play(20, "new", "lte"), `A+`)
+	})
+}

@@ -89,6 +89,20 @@ func (d *Detector) wasPolledWith(r ref, name, value string) period {
 	return known
 }
 
+// polledSideBySide reports whether a polled metric of a state's line has a series for each of two values of a label, and they are otherwise declared alike.
+// A stream that only goes on from another takes its series over, so these have overlapped. Unlike polledAs, that is still known after a restart.
+func (d *Detector) polledSideBySide(r ref, name, one, other string) bool {
+	_, o := d.bound(r)
+	refs := d.index[o.Line].refs
+	return slices.ContainsFunc(refs, func(a ref) bool {
+		_, first := d.bound(a)
+		return d.hasPolledLabel(r, a, name, one) && slices.ContainsFunc(refs, func(b ref) bool {
+			_, second := d.bound(b)
+			return b.metric == a.metric && second.Source.Part == first.Source.Part && d.hasPolledLabel(r, b, name, other)
+		})
+	})
+}
+
 func (d *Detector) hasPolledLabel(state, other ref, name, value string) bool {
 	m, its := d.bound(other)
 	isPolled := other.metric != state.metric && its.Claimed && !its.onChange(m)

@@ -163,7 +163,7 @@ func (d *Detector) wasRelabelled(r ref, sibling *binding) bool {
 		before, after := d.wasPolledWith(r, name, old), d.wasPolledWith(r, name, now)
 		ended := before != never && !d.polledWith(r, name, old)
 		followed := after.first > before.last && (after != never || d.polledWith(r, name, now))
-		if !ended || !followed {
+		if !ended || !followed || d.polledSideBySide(r, name, old, now) {
 			return false
 		}
 	}
