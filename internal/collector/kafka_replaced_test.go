@@ -2,10 +2,12 @@ package collector
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -265,5 +267,31 @@ func TestAnOldPollAfterARestartTakesNoDeadLinkForReplaced(t *testing.T) {
 		// A relay tells of the last poll under the old job in this way.
 		b.write("link,line=L0,job=old,uplink=fibre in_errors=7i %d", renamed.Add(-window).UnixMilli())
 		wantLetters(t, play(20, "new", "lte"), `A+`)
+	})
+}
+
+func TestKnownIssueALinkThatDiesJustAfterARenameReadsHealthy(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchWith(t, data, assignment(0, names(0, 1)), rules{"link_up": {OnChange: true}})
+		play := func(windows int, job string, uplinks ...string) string {
+			before := len(b.sent())
+			for range windows {
+				for _, uplink := range uplinks {
+					b.write("link,line=L0,job=%s,uplink=%s in_errors=7i", job, uplink)
+				}
+				time.Sleep(window)
+			}
+			return story(b.sent()[before:], 0)
+		}
+		b.write("link,line=L0,job=old,uplink=fibre up=1\nlink,line=L0,job=old,uplink=lte up=1")
+		play(42, "old", "fibre", "lte")
+		b.write("link,line=L0,job=new,uplink=lte up=1\nlink,line=L0,job=new,uplink=fibre up=1")
+		play(2, "new", "fibre", "lte")
+		b.write("link,line=L0,job=new,uplink=fibre up=0")
+		wantLetters(t, play(5, "new", "lte"), `A+`)
+		b.write("link,line=L0,job=new,uplink=lte up=1")
+		got := play(20, "new", "lte")
+		knownbug.Shows(t, strings.HasSuffix(got, "..."), "a line with a link that is down reads %s", got)
 	})
 }
