@@ -14,4 +14,4 @@ This covers `outage-dead-merger-blinds-first-set`, `outage-restarted-collectors-
 
 **Test.** `TestTheFirstSetAfterAnOutageDoesWithoutTheOwnerThatHadItsReports`, in six kinds of failure. Without the fix, its set comes 4.3 s after the voters' start. The tester's three scripts pass.
 
-**Cost.** A large fleet's links reopen while the leader is still taking views.
+**Cost.** A large fleet's links reopen while the leader is still taking views, which [may cost its first set a second](../the-worst-window.md#what-failed).
