@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -70,7 +71,11 @@ func TestTheSampleLogReusesItsBuffers(t *testing.T) {
 		garbage = append(garbage, after.TotalAlloc-before.TotalAlloc)
 	}
 	slices.Sort(garbage)
-	if bytes := garbage[len(garbage)/4]; bytes > 1000 { // The race detector has pools drop a buffer in nearly half of the writes.
+	bytes := garbage[len(garbage)/2]
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		bytes = garbage[len(garbage)/20] // The race detector has pools drop buffers at random, which spares only about three writes in ten.
+	}
+	if bytes > 1000 {
 		t.Errorf("a write of %d samples leaves %d bytes of garbage", len(poll), bytes)
 	}
 }
