@@ -27,7 +27,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 
 | subject | entries |
 | --- | --- |
-| From the close to the set | [missed windows tested](missed-windows-tested.md), [core fixes tested](core-fixes-tested.md), [addendum fixes tested](addendum-fixes-tested.md), [outage fixes tested](outage-fixes-tested.md), [stall fixes tested](stall-fixes-tested.md), [backlog fixes tested](backlog-fixes-tested.md), [late lists tested](late-lists-tested.md), [elections fixes tested](elections-fixes-tested.md), [outages and waits tested](outages-and-waits-tested.md), [storms tested](storms-tested.md), [calm window is tested](calm-window-is-tested.md), [a second look at the return](a-second-look-at-the-return.md) |
+| From the close to the set | [missed windows tested](missed-windows-tested.md), [core fixes tested](core-fixes-tested.md), [addendum fixes tested](addendum-fixes-tested.md), [outage fixes tested](outage-fixes-tested.md), [stall fixes tested](stall-fixes-tested.md), [backlog fixes tested](backlog-fixes-tested.md), [late lists tested](late-lists-tested.md), [elections fixes tested](elections-fixes-tested.md), [outages and waits tested](outages-and-waits-tested.md), [storms tested](storms-tested.md), [calm window is tested](calm-window-is-tested.md), [a second look at the return](a-second-look-at-the-return.md), [the speed work tested](the-speed-work-tested.md) |
 | Committees and the inventory | [anchors from outside](anchors-from-outside.md), [placement and storage tested](placement-and-storage-tested.md), [edits tested](edits-tested.md), [inventory fixes tested](inventory-fixes-tested.md), [large edits tested](large-edits-tested.md) |
 | Probing | [probing tested](probing-tested.md), [probing volleys tested](probing-volleys-tested.md), [probing fixes tested](probing-fixes-tested.md), [probes tested](probes-tested.md), [ports pings tested](ports-pings-tested.md), [low limits on real collectors](low-limits-on-real-collectors.md) |
 | A collector's feeds, files and cost | [kafka test](kafka-test.md), [collector cost tested](collector-cost-tested.md), [feeds fixes tested](feeds-fixes-tested.md), [feeds second test](feeds-second-test.md), [states fixes tested](states-fixes-tested.md), [syncs fixes tested](syncs-fixes-tested.md), [intake tested](intake-tested.md), [meanings tested](meanings-tested.md), [sample log and intake tested](sample-log-and-intake-tested.md), [relay tried](relay-tried.md), [whole collector checked](whole-collector-checked.md) |

@@ -11,7 +11,7 @@ A collector notes the labels of Kafka's old polls. A relay keeps one stopped ser
 With no proof the line is blind. Two more ways to health were closed: such a state was retired as one that had stopped, and its first window had no objection.
 
 **Tests.** `TestADeadLinkThatIsReadBackIsReplacedOnlyIfItsPollsWere`, `TestAStateIsReplacedOnlyIfItsPollsWere`.
-Four older stories had a replaced modem with no counters, which is the same input. They now have one poll of them. Another helper checked that, and asked that the new modem's cut must still alert. It did not after an old dying gasp, which is fixed.
+Four older stories had a replaced modem with no counters, which is the same input. They now have one poll of them. Somebody else checked that, and asked that the new modem's cut must still alert. It did not after an old dying gasp, which is fixed.
 
 **Cost.** A replaced modem's line is blind at a new collector if the topic has its last state and none of its polls, or it lived for under four polls behind a relay. `accept` ends that.
 A member that connects within three polls of the change is blind on that line until its next connection. A collector keeps up to 32 sets of labels for a line.

@@ -24,6 +24,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -39,7 +40,8 @@ type crowdManager struct {
 	suppressed     bool // its receivers are told nothing
 	limit          int  // on the pages that it keeps under their usual name, or 0
 	usual          int
-	refusedNode    string // The next post with an alert of this node gets 400.
+	refusedNode    string // The next post with an alert of this node gets 400, and so do all until refusedUntil.
+	refusedUntil   time.Time
 	// postTime, if set, is how long a post takes for each one that is under way.
 	postTime time.Duration
 	posting  atomic.Int64
@@ -57,7 +59,9 @@ func (m *crowdManager) RoundTrip(r *http.Request) (*http.Response, error) {
 		var alerts []alert
 		must.Do(json.NewDecoder(r.Body).Decode(&alerts))
 		if m.refusedNode != "" && slices.ContainsFunc(alerts, func(a alert) bool { return a.Labels["node"] == m.refusedNode }) {
-			m.refusedNode = ""
+			if !time.Now().Before(m.refusedUntil) {
+				m.refusedNode = ""
+			}
 			return &http.Response{StatusCode: http.StatusBadRequest, Body: http.NoBody}, nil
 		}
 		m.take(alerts)
@@ -386,4 +390,24 @@ func TestAPageWhosePostIsRefusedInACrowdIsSentAgainAtOnce(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestKnownIssueAPageThatIsRefusedTenTimesInACrowdWaitsForItsLot(t *testing.T) {
+	lengthy.Test(t)
+	const pages, later = 3000, 3
+	late := false
+	withCrowd(t, pages, func(_ *testing.T, c *crowd) {
+		c.Play(2, c.vips[later:]...)
+		for next := later - 1; next >= 0; next-- {
+			until := time.Now().Add(time.Minute)
+			c.manager.with(func() { c.manager.refusedNode, c.manager.refusedUntil = fmt.Sprint("n", next), until })
+			for time.Now().Before(until) {
+				c.Play(1, c.vips[next:]...)
+			}
+			c.manager.with(func() { c.manager.refusedNode = "" })
+			time.Sleep(3 * time.Second)
+			late = late || len(c.wrong()) > 0
+		}
+	})
+	knownbug.Shows(t, late, "a page is not sent within 3 s of the last refusal")
 }
