@@ -19,6 +19,21 @@ That last fix had no tester. On the tester's random feeds, 8 of 167 lines with t
 - Twelve pairs of storms on old and new code lost no clear fault. Readers of 0.6.0 and 0.7.0 got the same bytes as today's.
 - Of 1,200 lines with about 12,000 series, 13 had one blind window that the old collector did not give them. In one of those the old one had alerted. That was not traced.
 
+## What the collector's changes cost together
+
+The fixes on a sample's path were not timed singly. These are [the same benchmarks as before](what-the-fixes-of-0-8-cost.md#the-collector-and-the-tracker), three times each in turn. The host was busy in half of the runs, so they could show only a large cost. In the quietest run of each, `Plant` took 4% to 17% longer.
+
+| ms | ffb12e4d | f9d53d96 |
+| --- | --- | --- |
+| `Window` | 5.2, 10.5, 5.6 | 6.9, 5.7, 5.4 |
+| `Plant`, polls of 1 s | 33, 48, 41 | 50, 39, 49 |
+| The same in a storm | 71, 105, 81 | 107, 76, 102 |
+| `Plant`, polls of 10 s | 17, 28, 17 | 27, 18, 29 |
+| `AFedWindow` | 86, 161, 97 | 139, 96, 96 |
+| `Fibre`, polls of 10 s | 8.6, 18.2, 10.0 | 18.1, 12.8, 10.7 |
+| The same with lines off | 11, 17, 12 | 17, 12, 18 |
+| `Fibre`, polls of 60 s | 3.1, 4.6, 3.9 | 5.0, 3.0, 2.4 |
+
 ## Not tested
 
 Kafka and a real Prometheus beside the early test, the rule for deep dips, and a weak late alert that rounding could lose. The scripted cases were not run as a whole.
