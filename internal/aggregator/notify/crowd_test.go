@@ -268,7 +268,9 @@ func TestAPageGoesOutWhileAcknowledgementsKeepComing(t *testing.T) {
 			if acknowledged < pages {
 				c.Must(t, acknowledgement(acknowledged))
 			}
-			time.Sleep(50 * time.Millisecond)
+			if err := clock.Sleep(ctx, 50*time.Millisecond); err != nil { // The test can end in the middle of a commit.
+				return nil, err
+			}
 			return commit(ctx, command)
 		}
 		c.stop = c.Go(c.notifier.Lead)
