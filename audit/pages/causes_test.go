@@ -64,10 +64,6 @@ var (
 		name: "lines whose --up-to ends do not join the rest of their cut", rules: unpaged, needs: [][]verb{{spare}},
 		example: "spare n0/p0 90 42; cut n0/p0-1/16-23; wait 60",
 	}
-	lateRule = &cause{
-		name: "a rule overlooks a fault that is over when its late alert comes", rules: unpaged, needs: [][]verb{anyRule, lateAlert},
-		example: "hospitals; late 2; cut n0/p0/0; wait 1; repair n0/p0/0",
-	}
 	linesNotLent = &cause{
 		name: "a rule's lines do not count with blind, silenced or moved ones", rules: []rule{ruleRemoves, placeUnpaged, ruleUnpaged}, needs: [][]verb{anyRule, {dark, silence, move}},
 		example: "splitters; cut n0/p0/0-7; wait 1; dark n0/p0/8-15",
@@ -78,10 +74,6 @@ var (
 			return s.has(lateAlert...) || len(those(s, func(a act) bool { return a.verb == silence })) > 1
 		},
 		example: "cut n0/p0-2/0-7; silence n0/p0 60; silence n0/p0-1 12",
-	}
-	lateBesideBlind = &cause{
-		name: "a fault whose alerts are late does not count with blind lines", rules: []rule{delayRemoves}, needs: [][]verb{{dark}, lateAlert},
-		example: "dark n0/p0/24-27; cut n0/p0/0-7; lag 60",
 	}
 	freedBesidePage = &cause{
 		name: "lines whose silence ends do not join their cut's page", rules: []rule{placeUnpaged}, needs: [][]verb{{silence}, {repair}},
@@ -103,10 +95,6 @@ var (
 		name: "lines wait for their cause only while they alert", rules: needless, sign: awaitsCauses,
 		example: "power n0/p0 0 3; wait 1; outage 33 1",
 	}
-	removedRule = &cause{
-		name: "a rule that was removed under a silence pages after it", rules: []rule{noReason}, needs: [][]verb{{norules}, {silence}},
-		example: "splitters; cut n0/p0/0-7; silence n0/p0 12; wait 1; norules",
-	}
 	movedFromSilence = &cause{
 		name: "a line that is moved as it fails takes silenced ones into a page", rules: []rule{noReason, outlasts}, needs: [][]verb{{move}, {silence}},
 		example: "silence n0/p0 60; cut n0/p0; move n0/p0/12",
@@ -114,10 +102,6 @@ var (
 	noMinute = &cause{
 		name: "lines that were in no muted incident get no minute after their silence", rules: []rule{noReason}, needs: [][]verb{{silence}},
 		example: "silence n0/p0 30; cut n0/p0-1/8-15; wait 31; repair n0/p0",
-	}
-	ruleEndsCover = &cause{
-		name: "a rule's page ends the --up-to of its port", rules: needless, needs: [][]verb{anyRule, {spare}}, sign: func(s story, _ *failure) bool { return !s.has(outage) },
-		example: "splitters; cut n0/p0/0-7; wait 1; spare n0/p0 30 42; cut n0/p0/16-31",
 	}
 	coverInOutage = &cause{
 		name: "a fault under --up-to that began in an outage pages twice", rules: needless, needs: [][]verb{{spare}, anyDelay},
@@ -145,10 +129,6 @@ var (
 		name: "a page follows lines that are moved just after their repair", rules: []rule{outlasts}, needs: [][]verb{{move}, {repair}},
 		example: "cut n0/p0/0-7; cut n0/p0/16-31; wait 1; repair n0/p0/16-31; move n0/p0/16-31",
 	}
-	heirsInRulesPage = &cause{
-		name: "a rule's page takes lines that are put back", rules: []rule{foreignLines}, needs: [][]verb{{putBack}, anyRule},
-		example: "splitters; cut n0/p0-1/10-13; wait 45; retire n0/p0/10-13; cut n0/p0; wait 35; cut n0/p0-1/8-15; putback n0/p0",
-	}
 	standingFoundAfterwards = &cause{
 		name: "a fault that stands is found afterwards, and pages again", rules: []rule{ringsTwice}, needs: [][]verb{{outage}, {power}},
 		example: "cut n0/p0-1/8-15; wait 45; cut n0/p1/4-15; wait 1; cut n0/p1/16-23; outage 40 0; power n0/p0 0 0",
@@ -165,10 +145,10 @@ var (
 
 // causes has the narrower before the wider.
 var causes = []*cause{
-	oldPage, darkInPowerCut, lateAfterOff, smallCutInOutage, outageMovesOnset, coverSplitsCut, lateRule, linesNotLent, freedStayApart, newRule,
-	awaitedPages, lateGasps, removedRule, movedFromSilence, noMinute, ruleEndsCover, coverInOutage, repairedUnderCover,
+	oldPage, darkInPowerCut, lateAfterOff, smallCutInOutage, outageMovesOnset, coverSplitsCut, linesNotLent, freedStayApart, newRule,
+	awaitedPages, lateGasps, movedFromSilence, noMinute, coverInOutage, repairedUnderCover,
 	fewLines, ruleMerges, holdRegroups, leaderRejudges,
-	freedBesidePage, lateBesideBlind, coverSplitsPage, followsRepaired, heirsInRulesPage, standingFoundAfterwards,
+	freedBesidePage, coverSplitsPage, followsRepaired, standingFoundAfterwards,
 }
 
 // causeOf returns the first cause that fits a shrunk story, or nil.

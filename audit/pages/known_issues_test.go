@@ -24,7 +24,6 @@ func TestKnownIssuePartOfAPortThatGoesDarkInAPowerCutNeverPages(t *testing.T) {
 func TestKnownIssueLateAlertsOfLinesThatWereOffDoNotPage(t *testing.T)      { shows(t, lateAfterOff) }
 func TestKnownIssueAnOutageOfTheClusterSplitsANodesCut(t *testing.T)        { shows(t, outageMovesOnset) }
 func TestKnownIssueACutThatIsPartlyUnderUpToNeverPages(t *testing.T)        { shows(t, coverSplitsCut) }
-func TestKnownIssueARuleOverlooksABriefFaultWhoseAlertIsLate(t *testing.T)  { shows(t, lateRule) }
 func TestKnownIssueARuleTakesThePageOfAPortThatIsPartlyBlind(t *testing.T)  { shows(t, linesNotLent) }
 func TestKnownIssueACutStaysUnpagedWhileOneOfTwoSilencesLasts(t *testing.T) { shows(t, freedStayApart) }
 func TestKnownIssueANewRuleOverlooksALineThatJoinedAnAcknowledgedPage(t *testing.T) {
@@ -37,12 +36,10 @@ func TestKnownIssueLostGaspsWhoseAlertsComeLatePage(t *testing.T) { shows(t, lat
 func TestKnownIssueAPowerCutThatAwaitsItsCausePagesAfterAnOutage(t *testing.T) {
 	shows(t, awaitedPages)
 }
-func TestKnownIssueARuleThatIsRemovedUnderASilencePagesAfterIt(t *testing.T) { shows(t, removedRule) }
 func TestKnownIssueALineThatIsMovedAsItFailsPagesForSilencedOnes(t *testing.T) {
 	shows(t, movedFromSilence)
 }
 func TestKnownIssueSomeWorkPagesWithinTheMinuteAfterItsSilence(t *testing.T) { shows(t, noMinute) }
-func TestKnownIssueARulesPageEndsTheUpToOfItsPort(t *testing.T)              { shows(t, ruleEndsCover) }
 func TestKnownIssueAFaultUnderUpToThatBeganInAnOutagePagesTwice(t *testing.T) {
 	shows(t, coverInOutage)
 }
@@ -50,15 +47,9 @@ func TestKnownIssueAFewBlindLinesPageBesideTheirPlacesPage(t *testing.T)    { sh
 func TestKnownIssueTicketAfterChangesWhichSmallCutsPage(t *testing.T)       { shows(t, holdRegroups) }
 func TestKnownIssueANewLeaderPagesByANewRuleForARepairedFault(t *testing.T) { shows(t, leaderRejudges) }
 
-func TestKnownIssueAFaultWhoseAlertsAreLateDoesNotCountWithBlindLines(t *testing.T) {
-	shows(t, lateBesideBlind)
-}
 func TestKnownIssueAnUpToAddsPagesForTheBlindPortsOfACutNode(t *testing.T) { shows(t, coverSplitsPage) }
 func TestKnownIssueAPageNamesThePlaceToWhichItsRepairedLinesHaveMoved(t *testing.T) {
 	shows(t, followsRepaired)
-}
-func TestKnownIssueARulesPageTakesLinesWithoutItsLabelThatArePutBack(t *testing.T) {
-	shows(t, heirsInRulesPage)
 }
 func TestKnownIssueAStandingFaultPagesTwiceAfterAnOutageWithAPowerCut(t *testing.T) {
 	shows(t, standingFoundAfterwards)

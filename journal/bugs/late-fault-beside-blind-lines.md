@@ -8,6 +8,6 @@
 
 **Cause,** from reading. `placeSlow` counts the lines that alert in the newest set, and late ones never do.
 
-**Still open.** A fix has not been tried.
+**Fix.** A line alerts by the last that is known of it. So one that has been undecided ever since a late alert counts wherever a prompt one would, for up to a minute.
 
-**Test.** `TestKnownIssueAFaultWhoseAlertsAreLateDoesNotCountWithBlindLines`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `dark n0/p0/24-27; cut n0/p0/0-7; lag 60`. It replaces `TestKnownIssueAFaultWhoseAlertsAreLateDoesNotCountWithBlindLines`.

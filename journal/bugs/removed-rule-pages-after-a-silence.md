@@ -8,6 +8,6 @@
 
 **Cause,** from reading. The muted incident stays critical, and `callsFor` asks only whether all its lines are still down.
 
-**Still open.** A fix has not been tried. Judge a muted rule's page by the rules as they are at its release.
+**Fix.** A muted rule's page is judged by the rules as they are at its release.
 
-**Test.** `TestKnownIssueARuleThatIsRemovedUnderASilencePagesAfterIt`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `splitters; cut n0/p0/0-7; silence n0/p0 12; wait 1; norules`. It replaces `TestKnownIssueARuleThatIsRemovedUnderASilencePagesAfterIt`.

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. An alert that is under a minute late is placed as a live one, and not as found afterwards. Rules count an incident's lines only if they alert in the newest window.
 
-**Still open.** A fix has not been tried. Let rules count the lines of the alerts that are being placed.
+**Fix.** A rule counts the lines of late alerts that have just come, as a place does.
 
-**Test.** `TestKnownIssueARuleOverlooksABriefFaultWhoseAlertIsLate`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `hospitals; late 2; cut n0/p0/0; wait 1; repair n0/p0/0`. It replaces `TestKnownIssueARuleOverlooksABriefFaultWhoseAlertIsLate`.

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. `unspareCutPorts` takes any fresh page with a quarter of a port for that port's cut, even a rule's.
 
-**Still open.** A fix has not been tried. Leave out rules' pages there.
+**Fix.** Only a place's page takes covered lines.
 
-**Test.** `TestKnownIssueARulesPageEndsTheUpToOfItsPort`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `splitters; cut n0/p0/0-7; wait 1; spare n0/p0 30 42; cut n0/p0/16-31`. It replaces `TestKnownIssueARulesPageEndsTheUpToOfItsPort`.

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. `takeHeirs` does not ask whether the incident has become a rule's.
 
-**Still open.** A fix has not been tried.
+**Fix.** A rule's page takes back only the lines that have its label.
 
-**Test.** `TestKnownIssueARulesPageTakesLinesWithoutItsLabelThatArePutBack`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `splitters; cut n0/p0-1/10-13; wait 45; retire n0/p0/10-13; cut n0/p0; wait 35; cut n0/p0-1/8-15; putback n0/p0`. It replaces `TestKnownIssueARulesPageTakesLinesWithoutItsLabelThatArePutBack`.

@@ -87,7 +87,7 @@ func (h *history) downAfterOff(at int) uint64 {
 func (t *Tracker) unspareCutPorts() {
 	spared := lineset.Select(t.topology.Len(), t.spared.Word)
 	for _, c := range t.cases {
-		fresh := c.Kind == Fault && c.Paging() && !c.Scattered && t.window <= c.Settles
+		fresh := c.Kind == Fault && c.State.Live() && c.pagedForPlace() && t.window <= c.Settles
 		if len(spared) == 0 || !fresh || c.silenced {
 			continue
 		}

@@ -10,10 +10,11 @@ import (
 // history is the recent past of all lines. But for measured, it is a function of the last records alone, so a new leader
 // rebuilds it by reading them. Most of its methods are a [lineset.Mask], and judge 64 lines at once.
 type history struct {
-	alerts   planes
-	deferred past
-	clear    lineset.Bitmap // the lines whose alert in the newest window is decisive, or whose late one is
-	workedOn lineset.Bitmap // the lines whose last alert came under a silence
+	alerts    planes
+	deferred  past
+	clear     lineset.Bitmap // the lines whose alert in the newest window is decisive, or whose late one is
+	unrefuted lineset.Bitmap // the lines that have been undecided ever since a recent alert; nil if there are none
+	workedOn  lineset.Bitmap // the lines whose last alert came under a silence
 
 	// These count published windows only. A deferred one says nothing about lines, since it is the cluster that could not see.
 	blind     planes
@@ -41,7 +42,7 @@ func (h *history) add(w Window, ids int, decisive float64) {
 	h.markClear(decisive)
 	h.alerts.push(h.alerting)
 	if h.deferred <<= 1; w.Status != wire.Published {
-		h.deferred |= 1
+		h.deferred, h.unrefuted = h.deferred|1, nil
 		return
 	}
 
@@ -68,6 +69,18 @@ func (h *history) add(w Window, ids int, decisive float64) {
 		h.unseen.Include(lines)
 	}
 	h.never = h.blind.always(h.never)
+	h.findUnrefuted()
+}
+
+// findUnrefuted finds the lines whose last word is an alert. If their alerts keep coming late, no set ever has them.
+func (h *history) findUnrefuted() {
+	var lines lineset.Set
+	unheard := h.undecided[0]
+	for age := 1; age < recent && len(unheard) > 0 && h.deferred.last(age) == 0; age++ {
+		lines = lines.Union(unheard.In(h.alerts.windows[age].Word))
+		unheard = unheard.In(h.undecided[age].Word)
+	}
+	h.unrefuted = lines.Bitmap()
 }
 
 // measure notes the lines that have a verdict in a new window, and had one in the last. measureLone has the rest.
@@ -91,6 +104,7 @@ func (h *history) addLate(alerts []wire.Alert, age, ids int) {
 	for _, alert := range alerts {
 		h.alerts.mark(alert.Line, age)
 	}
+	h.findUnrefuted()
 }
 
 // read makes some alerts the latest.
@@ -192,8 +206,11 @@ func (h *history) gone(at int) uint64 {
 	return h.measured.Word(at) & h.dark(at) & h.blind.word(at, 1) &^ h.unseenSinceOff(at)
 }
 
-// failing gives the lines that alerted in the newest window.
-func (h *history) failing(at int) uint64 { return h.alerts.word(at, 0) }
+// failing gives the lines that alert, by the last that is known of them.
+func (h *history) failing(at int) uint64 { return h.alerts.word(at, 0) | h.unrefuted.Word(at) }
+
+// faulty gives those, and the lines whose late alerts have just come and still count, though they may be over.
+func (h *history) faulty(at int) uint64 { return h.failing(at) | h.clear.Word(at) }
 
 // down gives the lines that are failing or dark.
 func (h *history) down(at int) uint64 { return h.failing(at) | h.dark(at) }

@@ -224,7 +224,10 @@ func (t *Tracker) callsFor(c *tracked, down lineset.Set) bool {
 	if critical := c.Severity == Critical || t.pagesBySize(c); !critical {
 		return true
 	}
-	return down.Len() >= min(t.policy.PageLines, max(c.Height, c.Lines)) || t.pagesWithSibling(c, down.Len()) || t.wouldPageAgain(c, down)
+	if c.Ruled { // Its rule may have been removed meanwhile.
+		return down.Len() >= t.policy.PageLines || t.wouldPageAgain(c, down)
+	}
+	return down.Len() >= min(t.policy.PageLines, max(c.Height, c.Lines)) || t.pagesWithSibling(c, down.Len())
 }
 
 // alertedSince gives the lines that have alerted in a recent window, from one on.

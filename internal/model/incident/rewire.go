@@ -93,6 +93,9 @@ func (s side) takeHeirs(faulty lineset.Set) {
 				ids = append(ids, id)
 			}
 		}
+		if c.Ruled { // It may have had them before it was a rule's.
+			ids = slices.DeleteFunc(ids, func(id uint32) bool { return !hasLabel(s.labels, id, c.pagedLabel()) })
+		}
 		if slices.Sort(ids); len(ids) > 0 {
 			heirs := lineset.SetOf(slices.Compact(ids)...)
 			c.heirs, faulty = c.heirs.Union(heirs), faulty.Without(heirs)

@@ -116,7 +116,7 @@ func (s side) unpagedFaults(rule PageRule) []part {
 	parts := []part{{nil, Cohort{s.window, sure.In(s.has).Union(unheld)}}}
 	for _, c := range s.cases {
 		if s.admits(c) && c.Lines > 0 {
-			parts = append(parts, c.parts(s.standsThrough(c, rule), s.history.failing)...)
+			parts = append(parts, c.parts(s.standsThrough(c, rule), h.faulty)...)
 		}
 	}
 	return parts
