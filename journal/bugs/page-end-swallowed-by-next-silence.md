@@ -1,9 +1,15 @@
-# A silence in Alertmanager just after a page's end swallows it (open)
+# A silence just after a page's end swallowed it
 
-**Found by** a tester (`page-end-swallowed-by-next-silence`). 0.7.0 has it too.
+**Found by** a tester, with a real Alertmanager.
 
-**Cause.** Alertmanager holds an end until its group's next turn, and drops it if it is silenced by then. Quorvet learns of silences only from the list of firing alerts, which no longer has that one.
+**How it showed.** A page was acknowledged, and its node silenced in Alertmanager 3 s later. The pager was never told "resolved".
 
-**Fix.** None yet. Reading its silences, expired ones too, before an end settles would show it.
+**Cause.** Alertmanager holds an end until its group's turn, and drops it if it is silenced by then. Quorvet learnt of silences only from the firing alerts.
 
-**Test.** `TestKnownIssueASilenceInAlertmanagerJustAfterAPagesEndSwallowsIt`.
+**Fix.** Once an end's turn is over, the leader lists Alertmanager's silences, the expired ones too. If one can have met the end, that is sent again after the silence, with no new ring.
+
+**Test.** `TestASilenceInAlertmanagerJustAfterAPagesEndDoesNotSwallowIt`, on 40 seeds with changes of leader. The tester's case passes.
+
+**Cost.** One list of silences for the ends that are due together, and one every 15 s while an end is held. A restart of Alertmanager in that time rings the page once more.
+
+**Left, by reading.** An inhibition can do the same, and no list shows past ones. A silence that outlasts twice the route's `repeat_interval` makes Alertmanager forget the page, so the second end tells nobody.

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
@@ -101,7 +102,7 @@ func (d *dispatch) contact() contact {
 	return contact{reports, awaited && time.Since(d.began) < resend, maps.Clone(d.turnedAway)}
 }
 
-// cannotHaveArrived reports whether a post found no connection, or was refused whole. A 502 or 503 proves nothing:
+// cannotHaveArrived reports whether a post found no connection, or was refused whole. A 502 or 503 alone proves nothing:
 // a proxy gives those if Alertmanager dies before it answers, and Alertmanager itself when a post that goes on has taken too long.
 func cannotHaveArrived(err error) bool {
 	refused, _ := errors.AsType[refusal](err)
@@ -111,9 +112,30 @@ func cannotHaveArrived(err error) bool {
 	return unconnected || refused.status != 0 && refused.status < http.StatusInternalServerError && !invalid(err)
 }
 
-// noteAttempt records how a post went.
-func (d *dispatch) noteAttempt(alerts []alert, err error) {
-	away := cannotHaveArrived(err)
+// askAlongside sends another request beside some posts, if they have a page that no Alertmanager can have had yet.
+// It returns a test of whether a post cannot have arrived. That is also so if a proxy has turned both away alike:
+// Alertmanager was then down already.
+func (r *receiver) askAlongside(ctx context.Context, wave []alert) func(error) bool {
+	r.mu.Lock()
+	matters := slices.ContainsFunc(wave, func(a alert) bool {
+		always, tried := r.turnedAway[a.Labels]
+		return a.Labels.get().Severity == incident.Critical && (always || !tried)
+	})
+	r.mu.Unlock()
+	if !matters {
+		return cannotHaveArrived
+	}
+	answer := sync.OnceValue(func() error { return r.call(ctx, Request{Method: http.MethodGet, Path: "status"}, nil) })
+	r.dispatch.running.Go(func() { _ = answer() }) // Only a post that fails waits for it.
+	return func(err error) bool {
+		refused, _ := errors.AsType[refusal](err)
+		noServer := refused.status == http.StatusBadGateway || refused.status == http.StatusServiceUnavailable
+		return cannotHaveArrived(err) || noServer && errors.Is(answer(), refused)
+	}
+}
+
+// noteAttempt records whether a post was turned away.
+func (d *dispatch) noteAttempt(alerts []alert, away bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, a := range alerts {

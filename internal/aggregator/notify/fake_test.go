@@ -49,6 +49,8 @@ type matcher struct{ Name, Value string }
 type managerSilence struct {
 	ID, CreatedBy string
 	Matchers      []matcher
+	Status        struct{ State string }
+	EndsAt        time.Time
 }
 
 const stopped = -2
@@ -59,15 +61,16 @@ const flush = 10 * time.Second
 // manager stands in for one Alertmanager and its receivers. Like a real one, it tells
 // them of an alert unless it remembers having done so, and of an end only if it does.
 type manager struct {
-	mu       *sync.Mutex  // shared by those of one network, which may share receivers
-	status   int          // 0 takes alerts, -1 never answers, and stopped takes no connection
-	anyway   bool         // it takes alerts though it answers with that status
-	quiet    [2]time.Time // its pager's muted hours
-	copies   bool         // pages also take a route that is never muted
-	postOnly bool         // as behind a proxy that allows nothing else
-	limit    int          // on the alerts of one name, or 0
-	delay    time.Duration
-	behind   time.Duration // its clock's error; the times that it holds are by its own
+	mu        *sync.Mutex  // shared by those of one network, which may share receivers
+	status    int          // 0 takes alerts, -1 never answers, and stopped takes no connection
+	anyway    bool         // it takes alerts though it answers with that status
+	readsWork bool         // that status is only for posts
+	quiet     [2]time.Time // its pager's muted hours
+	copies    bool         // pages also take a route that is never muted
+	postOnly  bool         // as behind a proxy that allows nothing else
+	limit     int          // on the alerts of one name, or 0
+	delay     time.Duration
+	behind    time.Duration // its clock's error; the times that it holds are by its own
 
 	run      string // empty if it states another each time
 	alerts   map[string]alert
@@ -127,7 +130,7 @@ func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
 	switch call := r.Method + " " + strings.TrimPrefix(r.URL.Path, "/api/v2/"); {
 	case m.anyway && call == "POST alerts":
 		return max(m.take(r.Body), m.status)
-	case m.status != 0:
+	case m.status != 0 && !m.readsWork:
 		return m.status
 	case call == "POST alerts":
 		return m.take(r.Body)
@@ -232,7 +235,7 @@ func (m *manager) inMutedHours(a alert) bool {
 
 func (m *manager) mutes(a alert) bool {
 	return slices.ContainsFunc(m.silences, func(s managerSilence) bool {
-		return !slices.ContainsFunc(s.Matchers, func(want matcher) bool { return a.Labels[want.Name] != want.Value })
+		return s.Status.State != "expired" && !slices.ContainsFunc(s.Matchers, func(want matcher) bool { return a.Labels[want.Name] != want.Value })
 	})
 }
 

@@ -104,3 +104,38 @@ func TestLimitARestartOfAlertmanagerJustAfterAnEndPagesOnceMore(t *testing.T) {
 		t.Errorf("they rang %d and %d times, and are open: %t and %t", taken.rang, lost.rang, taken.open, lost.open)
 	}
 }
+
+// behindAFailingProxy has every request get a 502 while a page begins and is acknowledged. Alertmanager then starts afresh.
+func behindAFailingProxy(t *testing.T, takesPosts bool) (w world) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.stop()
+		tap := &wiretap{RoundTripper: c.managers}
+		c.notifier.Transport = tap
+		m.with(func() { m.status, m.anyway = http.StatusBadGateway, takesPosts })
+		c.failOver()
+		c.Play(3, port...)
+		c.Must(t, acknowledgement(1))
+		c.Play(3, port...)
+		m.crash()
+		m.with(func() { m.status, m.anyway, m.run = 0, false, "second" })
+		c.Play(20, port...)
+		m.with(func() {
+			w.rang, w.open = len(of(critical, m.pages)), slices.Contains(slices.Collect(maps.Values(m.open)), critical)
+		})
+		c.stop()
+		w.answers = slices.Compact(slices.Sorted(slices.Values(tap.answers)))
+	})
+	return w
+}
+
+// To end the page that has rung, it must ring again. That would wake somebody whenever Alertmanager was only down.
+func TestLimitAPageStaysOpenIfAProxyLostEveryAnswerAndAlertmanagerThenCrashed(t *testing.T) {
+	t.Parallel()
+	down, taking := behindAFailingProxy(t, false), behindAFailingProxy(t, true)
+	if len(down.answers) == 0 || !slices.Equal(down.answers, taking.answers) {
+		t.Errorf("the worlds can be told apart:\n%q\n%q", down.answers, taking.answers)
+	}
+	if down.rang != 0 || down.open || taking.rang != 1 || !taking.open {
+		t.Errorf("they rang %d and %d times, and are open: %t and %t", down.rang, taking.rang, down.open, taking.open)
+	}
+}

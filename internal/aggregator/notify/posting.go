@@ -201,12 +201,12 @@ func (r *receiver) sendWave(ctx context.Context, wave []alert) (failure error) {
 	}
 	batches := slices.Collect(slices.Chunk(wave, batchSize))
 	failures := make([]error, len(batches))
-	began := time.Now()
+	began, turnedAway := time.Now(), r.askAlongside(ctx, wave)
 	var posting sync.WaitGroup
 	for at, batch := range batches {
 		posting.Go(func() {
 			failures[at] = r.post(ctx, "alerts", batch)
-			r.noteAttempt(batch, failures[at])
+			r.noteAttempt(batch, turnedAway(failures[at]))
 		})
 	}
 	posting.Wait()

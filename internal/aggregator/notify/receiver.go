@@ -185,6 +185,7 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	b = r.latest.Load()
 	r.forget(b)
 	r.watchFailures(ctx, b)
+	r.watchSilences(ctx, b)
 	r.noteDropped(ctx, len(r.dropped))
 
 	now := &report{run: run, taken: early.taken, reach: maps.Clone(r.reach), routes: r.routes, dropped: maps.Clone(r.dropped)}
@@ -229,6 +230,9 @@ func (r *receiver) check(ctx context.Context, chosen *lots) error {
 	recognise(shown, entries)
 	r.findDropped(ctx, entries, shown, listErr == nil)
 	strays, running := r.strays(b, shown), r.running()
+	if listErr == nil {
+		r.adoptEnds(entries, shown)
+	}
 	again, ends := r.endings(entries, shown, running, listErr == nil)
 	err := r.send(ctx, slices.Concat(again, ends, strays))
 	if err != nil && !invalid(err) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -28,11 +29,36 @@ type sentEnd struct {
 	sent   time.Time
 	// settles is when its receivers can be taken to have it, unless an attempt fails before then.
 	settles time.Time
+
+	// These are for swallowed.go.
+	exposed  time.Time // since when, by the cluster's clock, a silence may have met it
+	nextLook time.Time // or zero, once no silence can have
+	owed     bool      // one has, and is still in force
 }
 
 func (r *receiver) newEnd(a alert) sentEnd {
 	now, turn := time.Now(), r.routes.Interval(a.Labels.byName())
-	return sentEnd{endsAt: a.EndsAt, sent: now, settles: now.Add(max(settleTime, turn+notifyTime))}
+	return sentEnd{
+		endsAt: a.EndsAt, sent: now, settles: now.Add(max(settleTime, turn+notifyTime)),
+		exposed: r.Now(), nextLook: now.Add(turn + notifyTime),
+	}
+}
+
+// adoptEnds notes the ends that an earlier leader has sent: this run had those alerts firing, and has them no longer.
+// To send one again would make Alertmanager repeat its whole group, and so ring for a later page in it.
+func (r *receiver) adoptEnds(entries []*entry, shown []shownAlert) {
+	firing := labelsOf(shown)
+	for _, e := range entries {
+		_, known := r.ended[e.labels]
+		ownLeader := r.told[e.labels].annotations != nil
+		owedToRoute := e.notice.OpenAt != 0
+		if e.state != state.NoticeEnding || known || ownLeader || owedToRoute || firing[e.labels] || !slices.Contains(e.notice.Witnesses, r.run) {
+			continue
+		}
+		end := r.newEnd(r.alert(e))
+		end.exposed = e.notice.Until
+		r.ended[e.labels] = end
+	}
 }
 
 // watchFailures makes the ends that are yet to settle wait afresh, if an attempt has failed since the last look.

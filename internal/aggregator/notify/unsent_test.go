@@ -72,23 +72,72 @@ func TestAPageOutlastsAMonthWithoutContact(t *testing.T) {
 	})
 }
 
-func TestAPageThatRangThoughItsPostFailedEndsAfterACrash(t *testing.T) {
-	for _, status := range []int{http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout} {
+// A proxy fails the posts, or all requests, though Alertmanager takes them. What is left is a limit (limits_test.go).
+func TestAPageThatRangThoughItsPostFailedEnds(t *testing.T) {
+	for _, status := range []int{http.StatusInternalServerError, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout} {
 		for _, failingSince := range []int{0, 4} {
+			for _, readsWork := range []bool{true, false} {
+				looksDown := !readsWork && (status == http.StatusBadGateway || status == http.StatusServiceUnavailable)
+				delivering(t, func(t *testing.T, c *site, m *manager) {
+					c.Play(2)
+					time.Sleep(9 * time.Second)
+					m.with(func() { m.status, m.anyway, m.readsWork = status, true, readsWork })
+					c.Play(failingSince)
+					c.Play(3, port...)
+					m.expect(t, []string{critical}, critical)
+					m.with(func() { m.status, m.anyway, m.readsWork = stopped, false, false })
+					if !looksDown {
+						m.crash()
+					}
+					c.Must(t, acknowledgement(1))
+					c.Play(3, port...)
+					m.answer(0)
+					c.Play(12, port...)
+					m.expectOpen(t, warning)
+				})
+			}
+		}
+	}
+}
+
+func TestAnAcknowledgedPageStaysQuietWhenAlertmanagerReturnsBehindAProxy(t *testing.T) {
+	for name, story := range map[string]func(*testing.T, *site, *manager, int){
+		"a resolved incident": func(t *testing.T, c *site, m *manager, status int) {
+			m.answer(status)
+			c.Play(8)
+			c.Play(3, port...)
+			c.Must(t, acknowledgement(1))
+			c.Play(60)
+		},
+		"one that kept returning": func(t *testing.T, c *site, m *manager, status int) {
+			m.answer(status)
+			c.Play(8)
+			c.Play(3, port...)
+			c.Play(20)
+			c.Play(3, port...)
+			c.Play(60)
+			c.Must(t, acknowledgement(1))
+			c.Play(1)
+		},
+		"one that began before any request had failed": func(t *testing.T, c *site, m *manager, status int) {
+			c.Play(2)
+			time.Sleep(9 * time.Second)
+			m.answer(status)
+			c.Play(3, port...)
+			c.Must(t, acknowledgement(1))
+			c.Play(3, port...)
+		},
+	} {
+		for _, status := range []int{http.StatusBadGateway, http.StatusServiceUnavailable} {
 			delivering(t, func(t *testing.T, c *site, m *manager) {
-				c.Play(2)
-				time.Sleep(9 * time.Second)
-				m.with(func() { m.status, m.anyway = status, true })
-				c.Play(failingSince)
-				c.Play(3, port...)
-				m.expect(t, []string{critical}, critical)
-				m.with(func() { m.status, m.anyway = stopped, false })
-				m.crash()
-				c.Must(t, acknowledgement(1))
-				c.Play(3, port...)
+				story(t, c, m, status)
 				m.answer(0)
-				c.Play(12, port...)
-				m.expectOpen(t, warning)
+				c.Play(12)
+				m.with(func() {
+					if rang := of("critical", m.pages); len(rang) > 0 {
+						t.Errorf("%s, with %d: the pager rang for %q", name, status, rang)
+					}
+				})
 			})
 		}
 	}

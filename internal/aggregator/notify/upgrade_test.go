@@ -28,15 +28,15 @@ func TestAnUpgradeMissesNoPageAndLeavesNoneOpen(t *testing.T) {
 					}
 					m.with(func() { m.alerts[sent.key()] = sent })
 					theirs := []managerSilence{
-						{"a person's", "ada", []matcher{{"cluster", "test"}, {"incident", "9"}}},
-						{"another cluster's", "quorvet", []matcher{{"cluster", "other"}}},
+						{ID: "a person's", CreatedBy: "ada", Matchers: []matcher{{"cluster", "test"}, {"incident", "9"}}},
+						{ID: "another cluster's", CreatedBy: "quorvet", Matchers: []matcher{{"cluster", "other"}}},
 					}
 					m.with(func() { m.silences = slices.Clone(theirs) })
 					open := []string{critical, warning}
 					if acknowledged {
 						c.Must(t, acknowledgement(1))
 						m.with(func() {
-							m.silences = append(m.silences, managerSilence{"ours", "quorvet", []matcher{{"cluster", "test"}, {"incident", "1"}, {"severity", "critical"}, {"page", ""}}})
+							m.silences = append(m.silences, managerSilence{ID: "ours", CreatedBy: "quorvet", Matchers: []matcher{{"cluster", "test"}, {"incident", "1"}, {"severity", "critical"}, {"page", ""}}})
 						})
 						open = open[1:]
 					}

@@ -113,7 +113,7 @@ func (r *route) matches(labels map[string]string) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(r.Matchers, func(m matcher) bool { return m.value.matches(labels[m.name]) == m.negated })
+	return matchAll(r.Matchers, labels)
 }
 
 // pattern must match the whole of a value.
