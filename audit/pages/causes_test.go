@@ -23,10 +23,6 @@ var (
 	lateAlert = []verb{late, lag}
 )
 
-func awaitsCauses(s story, _ *failure) bool {
-	return slices.ContainsFunc(s, func(a act) bool { return a.verb == power && a.n[1] > 0 })
-}
-
 // plain says that a story has nothing but trouble, repairs and acknowledgements.
 func plain(s story, _ *failure) bool {
 	return !slices.ContainsFunc(s, func(a act) bool { return !slices.Contains([]verb{wait, cut, dark, repair, ack}, a.verb) })
@@ -42,18 +38,6 @@ var (
 	oldPage = &cause{
 		name: "lines that join an old page do not count for their node", rules: []rule{placeUnpaged}, sign: plain,
 		example: "cut n0/p0/16-31; wait 45; ack; cut n0/p0/8-15; wait 1; cut n0/p2/8-15",
-	}
-	darkInPowerCut = &cause{
-		name: "a power cut keeps the lines that go blind in it", rules: unpaged, needs: [][]verb{{power}, {dark}},
-		example: "power n0/p0 0 0; wait 1; dark n0/p0/0-15; wait 60",
-	}
-	lateAfterOff = &cause{
-		name: "late alerts do not take lines from a power cut", rules: unpaged, needs: [][]verb{{power}, {repair}, anyDelay},
-		example: "power n0/p0 0 0; wait 10; cut n0/p0; late 1; repair n0/p0; wait 1; repair n0/p0",
-	}
-	smallCutInOutage = &cause{ // TestKnownIssueASmallCutThatBeganInAnOutageOfTheClusterPassesForLostGasps
-		name: "a small cut in an outage passes for lost gasps", rules: unpaged, needs: [][]verb{{power}, {outage}},
-		example: "outage 1 3; cut n0/p0-1/16-21; wait 1; power n0/p0 0 0",
 	}
 	outageMovesOnset = &cause{
 		name: "a fault that began in an outage is dated to its end", rules: append([]rule{delayAdds}, unpaged...), needs: [][]verb{anyDelay},
@@ -87,14 +71,6 @@ var (
 
 // These page for nothing, or twice, or for the wrong lines.
 var (
-	lateGasps = &cause{
-		name: "lost gasps whose alerts come late page", rules: needless, needs: [][]verb{{power}, lateAlert},
-		example: "lag 10; power n0 3 0",
-	}
-	awaitedPages = &cause{
-		name: "lines wait for their cause only while they alert", rules: needless, sign: awaitsCauses,
-		example: "power n0/p0 0 3; wait 1; outage 33 1",
-	}
 	movedFromSilence = &cause{
 		name: "a line that is moved as it fails takes silenced ones into a page", rules: []rule{noReason, outlasts}, needs: [][]verb{{move}, {silence}},
 		example: "silence n0/p0 60; cut n0/p0; move n0/p0/12",
@@ -129,10 +105,6 @@ var (
 		name: "a page follows lines that are moved just after their repair", rules: []rule{outlasts}, needs: [][]verb{{move}, {repair}},
 		example: "cut n0/p0/0-7; cut n0/p0/16-31; wait 1; repair n0/p0/16-31; move n0/p0/16-31",
 	}
-	standingFoundAfterwards = &cause{
-		name: "a fault that stands is found afterwards, and pages again", rules: []rule{ringsTwice}, needs: [][]verb{{outage}, {power}},
-		example: "cut n0/p0-1/8-15; wait 45; cut n0/p1/4-15; wait 1; cut n0/p1/16-23; outage 40 0; power n0/p0 0 0",
-	}
 	holdRegroups = &cause{
 		name: "held lines are grouped anew", rules: []rule{holdDiffers},
 		example: "hold 60; cut n0/p0-2/10-13; cut n4/p0-1/16-21",
@@ -145,10 +117,10 @@ var (
 
 // causes has the narrower before the wider.
 var causes = []*cause{
-	oldPage, darkInPowerCut, lateAfterOff, smallCutInOutage, outageMovesOnset, coverSplitsCut, linesNotLent, freedStayApart, newRule,
-	awaitedPages, lateGasps, movedFromSilence, noMinute, coverInOutage, repairedUnderCover,
+	oldPage, outageMovesOnset, coverSplitsCut, linesNotLent, freedStayApart, newRule,
+	movedFromSilence, noMinute, coverInOutage, repairedUnderCover,
 	fewLines, ruleMerges, holdRegroups, leaderRejudges,
-	freedBesidePage, coverSplitsPage, followsRepaired, standingFoundAfterwards,
+	freedBesidePage, coverSplitsPage, followsRepaired,
 }
 
 // causeOf returns the first cause that fits a shrunk story, or nil.

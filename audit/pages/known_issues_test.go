@@ -18,23 +18,15 @@ func shows(t *testing.T, c *cause) {
 }
 
 func TestKnownIssueLinesThatJoinAnOldPageDoNotCountForTheirNode(t *testing.T) { shows(t, oldPage) }
-func TestKnownIssuePartOfAPortThatGoesDarkInAPowerCutNeverPages(t *testing.T) {
-	shows(t, darkInPowerCut)
-}
-func TestKnownIssueLateAlertsOfLinesThatWereOffDoNotPage(t *testing.T)      { shows(t, lateAfterOff) }
-func TestKnownIssueAnOutageOfTheClusterSplitsANodesCut(t *testing.T)        { shows(t, outageMovesOnset) }
-func TestKnownIssueACutThatIsPartlyUnderUpToNeverPages(t *testing.T)        { shows(t, coverSplitsCut) }
-func TestKnownIssueARuleTakesThePageOfAPortThatIsPartlyBlind(t *testing.T)  { shows(t, linesNotLent) }
-func TestKnownIssueACutStaysUnpagedWhileOneOfTwoSilencesLasts(t *testing.T) { shows(t, freedStayApart) }
+func TestKnownIssueAnOutageOfTheClusterSplitsANodesCut(t *testing.T)          { shows(t, outageMovesOnset) }
+func TestKnownIssueACutThatIsPartlyUnderUpToNeverPages(t *testing.T)          { shows(t, coverSplitsCut) }
+func TestKnownIssueARuleTakesThePageOfAPortThatIsPartlyBlind(t *testing.T)    { shows(t, linesNotLent) }
+func TestKnownIssueACutStaysUnpagedWhileOneOfTwoSilencesLasts(t *testing.T)   { shows(t, freedStayApart) }
 func TestKnownIssueANewRuleOverlooksALineThatJoinedAnAcknowledgedPage(t *testing.T) {
 	shows(t, newRule)
 }
 func TestKnownIssueLinesThatWereRepairedInTheLastMinuteOfTheirUpToCount(t *testing.T) {
 	shows(t, repairedUnderCover)
-}
-func TestKnownIssueLostGaspsWhoseAlertsComeLatePage(t *testing.T) { shows(t, lateGasps) }
-func TestKnownIssueAPowerCutThatAwaitsItsCausePagesAfterAnOutage(t *testing.T) {
-	shows(t, awaitedPages)
 }
 func TestKnownIssueALineThatIsMovedAsItFailsPagesForSilencedOnes(t *testing.T) {
 	shows(t, movedFromSilence)
@@ -51,16 +43,13 @@ func TestKnownIssueAnUpToAddsPagesForTheBlindPortsOfACutNode(t *testing.T) { sho
 func TestKnownIssueAPageNamesThePlaceToWhichItsRepairedLinesHaveMoved(t *testing.T) {
 	shows(t, followsRepaired)
 }
-func TestKnownIssueAStandingFaultPagesTwiceAfterAnOutageWithAPowerCut(t *testing.T) {
-	shows(t, standingFoundAfterwards)
-}
 
 func TestKnownIssueAPageEndsThoughLinesThatWereSilencedMakeTenWithItsRest(t *testing.T) {
 	shows(t, freedBesidePage)
 }
 
 func TestCausesWhoseKnownIssuesAreElsewhereStillShow(t *testing.T) {
-	for _, c := range []*cause{smallCutInOutage, ruleMerges} {
+	for _, c := range []*cause{ruleMerges} {
 		t.Run(c.name, func(t *testing.T) { shows(t, c) })
 	}
 }

@@ -68,17 +68,26 @@ func (s *Server) placeQuestion(window int64, line uint32, level topology.Level) 
 	return near, q, true
 }
 
+// pageQuestion returns one on whose answer a page depends. The collectors have until ctx ends.
+func (s *Server) pageQuestion(ctx context.Context, window int64, line uint32) reason.Question {
+	q := s.question(window, line, nil)
+	if deadline, has := ctx.Deadline(); has {
+		q.Patience = time.Until(deadline)
+	}
+	return q
+}
+
 // cause returns what a majority of a line's collectors give as the cause and the reason of its alert in one of the newest windows.
 func (s *Server) cause(ctx context.Context, window int64, line uint32) (wire.Cause, wire.Reason) {
 	near, _ := s.holders(s.store.Head(), window, line)
-	return s.reasons.AskForCause(ctx, near, s.question(window, line, nil))
+	return s.reasons.AskForCause(ctx, near, s.pageQuestion(ctx, window, line))
 }
 
 // poll returns the time between a line's polls if a majority of its collectors watch it now, or else 0.
 func (s *Server) poll(ctx context.Context, line uint32) time.Duration {
 	head := s.store.Head()
 	near, _ := s.holders(head, head.Latest, line)
-	q := s.question(head.Latest, line, nil)
+	q := s.pageQuestion(ctx, head.Latest, line)
 	q.Line = wire.PollSubject + q.Line
 	if reason := s.reasons.Ask(ctx, near, q); reason.Metric == wire.Polled {
 		return time.Duration(reason.Value * float64(time.Second))
@@ -89,7 +98,7 @@ func (s *Server) poll(ctx context.Context, line uint32) time.Duration {
 // wasOff reports whether a majority of a line's collectors say that it had lost its power by an earlier window.
 func (s *Server) wasOff(ctx context.Context, window int64, line uint32) bool {
 	near, _ := s.holders(s.store.Head(), window, line)
-	q := s.question(window, line, nil)
+	q := s.pageQuestion(ctx, window, line)
 	q.Line = wire.PowerSubject + q.Line
 	return s.reasons.Ask(ctx, near, q).Metric == wire.NoPower
 }

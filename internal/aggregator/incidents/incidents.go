@@ -118,6 +118,7 @@ type pass struct {
 	waits     map[string]wait  // by region
 	policy    string           // the text of the Tracker's rules
 	heard     heard
+	waited    time.Duration // for answers, and not yet made up for (causes.go)
 	silences  silences
 	repairs   repairs
 	damaged   bool // it has waited in vain for a sound voter to take over
@@ -282,7 +283,8 @@ func (p *pass) step(ctx context.Context, window int64) error {
 		return p.withoutDamaged(ctx, err)
 	}
 	read := time.Since(began)
-	w.Outage, w.Causes, w.Polls, w.WereOff = p.outage, p.askCauses(ctx), p.askPolls(ctx), p.askWereOff(ctx)
+	w.Outage = p.outage
+	p.putQuestions(ctx, &w)
 	if err := p.endSharedOutages(ctx, w.Record); err != nil {
 		return err
 	}

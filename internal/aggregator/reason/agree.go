@@ -45,11 +45,10 @@ func middle(reasons []wire.Reason, majority int) (_ wire.Reason, sound bool) {
 }
 
 // agreeOnCause returns the cause that a majority give. Those that have heard of a loss of power count with those that
-// await the cause, since each has its own poller. Failing that, it returns a loss of power if a third have heard of one.
-// That may delay only the news of a blind line.
+// await the cause, since each has its own poller.
 func agreeOnCause(answers Answers, majority int) wire.Cause {
 	var first []wire.Reason
-	off, hungUp := 0, 0
+	hungUp := 0
 	for _, reasons := range answers {
 		if len(reasons) == 0 {
 			continue
@@ -60,18 +59,13 @@ func agreeOnCause(answers Answers, majority int) wire.Cause {
 		}
 		if reason.Cause == wire.PowerLost {
 			reason.Cause = wire.CauseAwaited
-			off++
 		}
 		first = append(first, reason)
 	}
 	if hungUp >= majority {
 		return wire.HungUp
 	}
-	cause := commonCause(first, majority)
-	if cause == "" && 3*off >= 2*majority-1 {
-		return wire.PowerLost
-	}
-	return cause
+	return commonCause(first, majority)
 }
 
 // commonCause returns the cause that a majority give, or none.

@@ -51,7 +51,13 @@ type Question struct {
 	Collectors []uint32
 	// Majority is how many of the line's whole committee make one.
 	Majority int
+	// Patience is how long they are waited for, if that is longer than usual.
+	Patience time.Duration
+	// OfCause says that a majority's reason does not settle it while their cause is open.
+	OfCause bool
 }
+
+func (q Question) patience() time.Duration { return max(q.Patience, patience) }
 
 // Answers is keyed by collector. One that answered that it has no reason has an empty list.
 type Answers map[uint32][]wire.Reason
@@ -112,7 +118,7 @@ func (a *Asker) AskInTurn(ctx context.Context, aggregators []uint64, q Question)
 
 // through returns the answers that one aggregator gets in time, if any.
 func (a *Asker) through(ctx context.Context, aggregator uint64, q Question) Answers {
-	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	ctx, cancel := context.WithTimeout(ctx, q.patience()+patience)
 	defer cancel()
 	answers, _ := call.Call(ctx, a.mesh, aggregator, q) // The others may know enough.
 	return answers
@@ -120,7 +126,11 @@ func (a *Asker) through(ctx context.Context, aggregator uint64, q Question) Answ
 
 // AskForCause is Ask, and returns the line's cause too.
 func (a *Asker) AskForCause(ctx context.Context, aggregators []uint64, q Question) (wire.Cause, wire.Reason) {
+	q.OfCause = true
 	answers := a.gather(ctx, aggregators, q)
+	if q.causeIsOpen(answers) {
+		return wire.CauseUnanswered, agree(answers, q.Majority)
+	}
 	return agreeOnCause(answers, q.Majority), agree(answers, q.Majority)
 }
 
@@ -195,7 +205,7 @@ func (a *Asker) askCollectors(ctx context.Context, q Question) (Answers, error) 
 	}
 	a.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, q.patience())
 	defer cancel()
 	return q.collect(ctx, answers, replies, len(asked)), nil
 }
@@ -221,6 +231,9 @@ func (q Question) collect(ctx context.Context, answers Answers, replies <-chan A
 
 // settled reports whether a majority agree, or too many have no reason for that.
 func (q Question) settled(answers Answers) bool {
+	if q.OfCause && q.causeIsOpen(answers) {
+		return false
+	}
 	possible := len(q.Collectors)
 	for _, reasons := range answers {
 		if len(reasons) == 0 {
@@ -228,6 +241,19 @@ func (q Question) settled(answers Answers) bool {
 		}
 	}
 	return possible < q.Majority || agree(answers, q.Majority).Valid()
+}
+
+// causeIsOpen reports whether the members that have yet to answer decide if a line waits for its cause.
+// Liars alone are too few for that, and they cannot close the question by answering first.
+func (q Question) causeIsOpen(answers Answers) bool {
+	waiting := 0
+	for _, reasons := range answers {
+		if len(reasons) > 0 && (reasons[0].Cause == wire.CauseAwaited || reasons[0].Cause == wire.PowerLost) {
+			waiting++
+		}
+	}
+	silent := len(q.Collectors) - len(answers)
+	return waiting < q.Majority && waiting+silent >= q.Majority
 }
 
 // Answer takes a collector's answer.

@@ -59,6 +59,12 @@ type member struct {
 
 // ask returns the reason of a committee, and how long it took.
 func ask(t *testing.T, members ...member) (reason wire.Reason, took time.Duration) {
+	took = askWith(t, members, func(a *Asker, q Question) { reason = a.Ask(context.Background(), []uint64{1}, q) })
+	return reason, took
+}
+
+// askWith has some question put to a committee of five, and returns how long it took.
+func askWith(t *testing.T, members []member, put func(*Asker, Question)) (took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		var a *Asker
 		a = New(peer.NewMesh(1, nil), func(frame []byte, collectors []uint32) []uint32 {
@@ -74,13 +80,13 @@ func ask(t *testing.T, members ...member) (reason wire.Reason, took time.Duratio
 			return collectors
 		})
 		began := time.Now()
-		reason = a.Ask(context.Background(), []uint64{1}, Question{Collectors: []uint32{0, 1, 2, 3, 4}, Majority: 3})
+		put(a, Question{Collectors: []uint32{0, 1, 2, 3, 4}, Majority: 3})
 		took = time.Since(began)
 		if time.Sleep(2 * time.Hour); len(a.open) > 0 {
 			t.Error("the question is still open")
 		}
 	})
-	return reason, took
+	return took
 }
 
 func TestLiarsCostLittleTimeWhetherFirstOrSilent(t *testing.T) {

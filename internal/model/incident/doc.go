@@ -37,7 +37,7 @@
 //   - A port that grows to its node within a minute does not page again, unless it was acknowledged.
 //   - Scattered faults that become an outage page again if they were scattered for over a minute.
 //
-// # Power cuts (power.go, lost_gasps.go, awaited.go)
+// # Power cuts (power.go, power_fit.go, lost_gasps.go, awaited.go)
 //
 // A place with no ports has lost its power if ten lines, and 5% of it, have gone off, and far more than elsewhere. A port's
 // power is back once under a quarter of the lines that it lost have been off within 5 minutes. In each window the collectors

@@ -54,7 +54,7 @@ func (h *history) add(w Window, ids int, decisive float64) {
 	h.measure(dark)
 	dark.Exclude(undecided)
 	dark.Add(w.Off...)
-	h.off.add(w.Off, ids)
+	h.off.add(w.Off, undecided, ids)
 	h.blind.push(dark)
 	h.blind.backfill(dark, h.issued[0]) // Those have never been seen.
 	copy(h.numbers[1:], h.numbers[:])

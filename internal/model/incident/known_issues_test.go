@@ -15,19 +15,6 @@ func TestKnownIssueANodeThatGoesDarkInAPowerCutPagesLate(t *testing.T) {
 	knownbug.Shows(t, s.pages() == 0, "after 2 minutes there are %d pages", s.pages())
 }
 
-// Collectors are asked only about a port that has enough lost gasps for a page of its own.
-func TestKnownIssueASmallCutThatBeganInAnOutageOfTheClusterPassesForLostGasps(t *testing.T) {
-	s := newScene(t, 10*node)
-	both := seen{clear: slices.Concat(span(0, 8), span(port, 8)), off: slices.Concat(span(8, port-8), span(port+8, port-8))}
-	cut := s.window + 5
-	s.offFrom(cut+40, both.off)
-	s.play(90, seen{deferred: true})
-	s.play(1, both)
-	s.commit(s.tracker.Late(cut, true, s.clearAlerts(both.clear)))
-	s.play(100, both)
-	knownbug.Shows(t, len(s.heard()) == 0, "16 lines of two ports are cut, and the incidents are %q", s.titles())
-}
-
 // The port could page with its other nine lines. But it is by its own lines that a page ends, and takes new ones.
 func TestKnownIssueARulesPageEndsWhenItsPortNeedsItsLines(t *testing.T) {
 	s := withHospitals(t, byHospital, 0)

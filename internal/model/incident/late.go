@@ -41,8 +41,10 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert, silences 
 
 func (t *Tracker) placeLate() []Change {
 	t.releaseSeen()
+	t.releaseMisfits()
 	t.awaitCauses()
 	t.followOnsets()
+	t.sides(Power, side.takeLostGasps)
 	t.awaitPowerCuts()
 	t.awaitLateNeighbours()
 	t.place(Fault)

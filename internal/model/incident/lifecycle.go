@@ -72,6 +72,7 @@ const fewChanges = 1024
 
 // changes brings every incident up to date, and returns what has changed.
 func (t *Tracker) changes() (changes []Change) {
+	t.askAboutOpened()
 	t.reviewMutes()
 	t.reviewTicketMutes()
 	incidents := t.everyIncident()
@@ -142,6 +143,9 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 		if c.Worst = t.topology.worst(c.site, lines); c.Lines == c.Height && !c.gathers() {
 			c.Shared = t.shared(c, lines)
 		}
+	}
+	if c.Lines == 0 && len(change.Left) > 0 && c.State != Merged { // Otherwise its worst place would be the last to recover.
+		c.Worst = t.topology.worst(c.site, c.ever.In(t.active.Word).Where(func(line uint32) bool { return t.topology.from(c.site.tier, line) == c.site }))
 	}
 	if c.Lines > 0 {
 		c.Labels = t.alertLabels(c, c.cohorts, gained)

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -28,7 +29,8 @@ func (s side) takeLostGasps() {
 		}
 		offLines := linesOfParts(c.parts(s.window-2*young, h.off.now))
 		off := s.topology.byHolder(offLines)
-		taken := s.topology.byHolder(linesOfParts(c.parts(s.window-2*young, gaspless)).Union(s.unexplained.In(gaspless)))
+		judged := linesOfParts(c.parts(s.window-2*young, gaspless)).Union(s.unexplained.Union(s.justPaged()).In(gaspless))
+		taken := s.topology.byHolder(judged)
 		failed := s.topology.byHolder(suspects.Where(func(line uint32) bool { return off[s.topology.holding(line)] != nil }))
 		if len(failed) == 0 {
 			continue
@@ -56,6 +58,17 @@ func (t *Tracker) ages(lines lineset.Set) func(line uint32) int {
 	return func(line uint32) int { return max(t.history.downFor(line), older[line]) }
 }
 
+// justPaged returns the lines that have joined places' pages in the recent windows. The rest of their cut may be yet to be polled.
+func (t *Tracker) justPaged() lineset.Set {
+	var parts []part
+	for _, c := range t.cases {
+		if c.Kind == Fault && c.pagedForPlace() {
+			parts = append(parts, c.parts(t.window-recent, all)...)
+		}
+	}
+	return linesOfParts(parts)
+}
+
 // foundAfterwards returns the lines whose late alerts have lately paged, since no power cut explained those.
 func (t *Tracker) foundAfterwards() (lines lineset.Set) {
 	for _, c := range t.cases {
@@ -70,22 +83,30 @@ func (t *Tracker) foundAfterwards() (lines lineset.Set) {
 // A port may be polled in pieces, so the ones that were taken count again, and leave if together they are too many.
 func (s side) judgeGasps(c *tracked, failed, taken, off lineset.Set, downFor func(uint32) int) {
 	h := &s.history
-	for len(failed) > 0 {
-		began := downFor(failed.First())
-		together := func(line uint32) bool { return max(downFor(line)-began, began-downFor(line)) < recent }
+	together := func(line, offLine uint32) bool {
+		began, wentOff := downFor(line), downFor(offLine)
 		// A line may be blind until most of its collectors have heard that it is off.
-		blindThen := func(line uint32) bool {
-			return downFor(line) <= began && began <= h.blindFor(line) && h.blindFor(line) < Memory
+		blindThen := wentOff <= began && began <= h.blindFor(offLine) && h.blindFor(offLine) < Memory
+		return blindThen || max(began-wentOff, wentOff-began) < recent
+	}
+	byOnset := map[int]lineset.Set{}
+	for line := range failed.All() {
+		own := byOnset[downFor(line)]
+		own.Push(line)
+		byOnset[downFor(line)] = own
+	}
+	var lines, wentOff lineset.Set
+	for _, own := range byOnset {
+		if with := off.Where(func(line uint32) bool { return together(own.First(), line) }); len(with) > 0 {
+			lines, wentOff = lines.Union(own), wentOff.Union(with)
 		}
-		lines, wentOff := failed.Where(together), off.Where(func(line uint32) bool { return together(line) || blindThen(line) }).Len()
-		failed = failed.Without(lines)
-		switch {
-		case wentOff == 0:
-		case !couldBeLostGasps(lines.Len()+taken.Len(), off.Len()):
-			s.move(nil, c.parts(math.MinInt64, taken.Word)...)
-		case couldBeLostGasps(lines.Len(), wentOff):
-			s.move(c, part{nil, Cohort{s.window, lines.Where(func(line uint32) bool { return !s.pagesAlone(line) })}})
-		}
+	}
+	switch {
+	case len(lines) == 0:
+	case !couldBeLostGasps(lines.Len()+taken.Len(), off.Len()):
+		s.move(nil, c.parts(math.MinInt64, taken.Word)...)
+	case couldBeLostGasps(lines.Len(), wentOff.Len()):
+		s.move(c, part{nil, Cohort{s.window, lines.Where(func(line uint32) bool { return !s.pagesAlone(line) })}})
 	}
 }
 
@@ -110,11 +131,14 @@ func (t *Tracker) noteGasps() {
 	}
 }
 
-// alertingIn returns a power cut's lines that alert: those that have been off in it, and those that it holds for lost gasps.
+// alertingIn returns a power cut's lines that alert: those that have done so since they were off in it, and those that it holds for lost gasps.
 func (t *Tracker) alertingIn(c *tracked) (gasped, gaspless []part) {
-	for _, p := range c.parts(math.MinInt64, t.history.failing) {
-		wereOff := p.Lines.In(t.history.off.lately.Word).Union(p.Lines.In(t.diary.lines[entry{topicGasped, p.Onset}].Word))
-		gasped, gaspless = append(gasped, p.with(wereOff)), append(gaspless, p.with(p.Lines.Without(wereOff)))
+	h := &t.history
+	offSince := h.offSince(t.source)
+	for _, p := range c.parts(math.MinInt64, h.faulty) {
+		wereOff := p.Lines.In(h.off.lately.Word).Union(p.Lines.In(t.diary.lines[entry{topicGasped, p.Onset}].Word))
+		since := wereOff.In(func(at int) uint64 { return h.alerting.Word(at) &^ offSince(at) })
+		gasped, gaspless = append(gasped, p.with(since)), append(gaspless, p.with(p.Lines.Without(wereOff)))
 	}
 	return slices.DeleteFunc(gasped, part.empty), slices.DeleteFunc(gaspless, part.empty)
 }
@@ -130,7 +154,7 @@ func (t *Tracker) disown(c *tracked, lines lineset.Set) {
 // onCutPorts returns those of a power cut's lost gasps whose ports have since been cut: more lines alert there than are off.
 func (t *Tracker) onCutPorts(c *tracked, gaspless lineset.Set) lineset.Set {
 	h, own := &t.history, gaspless.Bitmap()
-	faulty := t.topology.censusOf(lineset.Select(t.topology.Len(), func(at int) uint64 { return h.failing(at) &^ own.Word(at) }))
+	faulty := t.topology.censusOf(lineset.Select(t.topology.Len(), func(at int) uint64 { return h.faulty(at) &^ (own.Word(at) | h.off.now(at)) }))
 	off := t.topology.censusOf(LinesOf(c.cohorts).In(h.off.now))
 	return gaspless.Where(func(line uint32) bool {
 		port := t.topology.holding(line)
@@ -141,12 +165,13 @@ func (t *Tracker) onCutPorts(c *tracked, gaspless lineset.Set) lineset.Set {
 // leftBehind returns the lost gasps of the ports that have enough of them for a page, and whose neighbours have their power back.
 // Such a port was cut as well, and its other lines stay off because nothing says otherwise. Some port is always the last
 // to get its power, so it must also have twice its neighbours' share of lost gasps.
-func (t *Tracker) leftBehind(c *tracked, gaspless lineset.Set, power *powerOfPorts) (left lineset.Set) {
+func (t *Tracker) leftBehind(c *tracked, gaspless lineset.Set) (left lineset.Set) {
 	suspects := t.topology.byHolder(gaspless)
 	maps.DeleteFunc(suspects, func(_ site, lines lineset.Set) bool { return lines.Len() < t.policy.PageLines })
 	if len(suspects) == 0 {
 		return nil
 	}
+	power := t.powerOf(c)
 	gasped := t.topology.censusOf(c.ever.In(t.diary.between(topicGasped, c.Window, t.window).Bitmap().Word))
 	type neighbours struct{ lines, gasped, stillCut int }
 	around := map[site]neighbours{}
@@ -177,24 +202,65 @@ func (t *Tracker) leftBehind(c *tracked, gaspless lineset.Set, power *powerOfPor
 	return left
 }
 
-// disownEarlier takes the late alerts of a window that was long before a power cut took their lines. All that began in an
-// outage of the cluster seemed to begin together. It lets go of those that would page, unless their ports had no power by then.
+// disownEarlier takes the late alerts of a window before a power cut took their lines. All that began in an outage of
+// the cluster seemed to begin together. It lets go of those whose ports still had their power then.
 func (t *Tracker) disownEarlier(faults lineset.Set) (disowned lineset.Set) {
 	for _, c := range t.cases {
 		if c.Kind != Power || t.askWereOff == nil {
 			continue
 		}
-		_, gaspless := t.alertingIn(c)
-		gaspless = slices.DeleteFunc(gaspless, func(p part) bool { return p.Onset-t.source < recent })
-		failed := t.topology.byHolder(linesOfParts(gaspless).In(faults.Word))
-		maps.DeleteFunc(failed, func(port site, lines lineset.Set) bool { return lines.Len() < t.policy.PageLines || t.wasCut(port) })
-		for ports := range slices.Chunk(slices.SortedFunc(maps.Keys(failed), compareSites), portsAtOnce) {
-			explained := t.askAboutPorts(ports, failed)
-			for _, port := range ports {
-				disowned = disowned.Union(failed[port].Without(explained))
-			}
+		for _, p := range c.parts(t.source, faults.Word) {
+			gasped := t.diary.lines[entry{topicGasped, p.Onset}]
+			gaspless := p.Lines.In(t.history.faulty).Without(gasped).Without(p.Lines.In(t.history.off.lately.Word))
+			disowned = disowned.Union(t.failedWithPower(c, Cohort{p.Onset, gaspless}))
 		}
 		t.disown(c, disowned)
 	}
 	return disowned
+}
+
+// failedWithPower returns those of some lost gasps whose neighbours in a power cut still had their power at the alerts being placed.
+// It asks about the fullest ports first, and stops at the first lot that has none.
+func (t *Tracker) failedWithPower(c *tracked, gaspless Cohort) (earlier lineset.Set) {
+	failed := t.topology.byHolder(gaspless.Lines)
+	maps.DeleteFunc(failed, func(port site, _ lineset.Set) bool { return t.wasCut(port) })
+	if len(failed) == 0 {
+		return nil
+	}
+	gasped := t.diary.between(topicGasped, c.Window, t.window).In(c.ever.Word)
+	neighbours := t.topology.byHolder(gasped.Where(func(line uint32) bool { return failed[t.topology.holding(line)] != nil }))
+	offIn := func(window int64, ports []site) (off []site) {
+		var asked lineset.Set
+		for _, port := range ports {
+			asked = asked.Union(sampleOf(neighbours[port], askedOfPort))
+		}
+		if len(asked) == 0 {
+			return nil
+		}
+		were := t.askWereOff(window, asked)
+		return slices.DeleteFunc(slices.Clone(ports), func(port site) bool {
+			return 2*were.CountIn(neighbours[port].Word) <= asked.CountIn(neighbours[port].Word)
+		})
+	}
+	for ports := range slices.Chunk(fullestFirst(failed), portsAtOnce) {
+		for _, port := range offIn(t.source, ports) {
+			t.pastCuts[port] = t.source
+		}
+		ports = slices.DeleteFunc(ports, t.wasCut)
+		// Collectors that are silent, or have forgotten, say that no line was ever off. Only a port that would page goes by that.
+		remembered, found := offIn(gaspless.Onset, ports), false
+		for _, port := range ports {
+			if slices.Contains(remembered, port) || failed[port].Len() >= t.policy.PageLines {
+				earlier, found = earlier.Union(failed[port]), true
+			}
+		}
+		if !found {
+			break
+		}
+	}
+	return earlier
+}
+
+func fullestFirst(ports map[site]lineset.Set) []site {
+	return slices.SortedFunc(maps.Keys(ports), func(a, b site) int { return cmp.Or(ports[b].Len()-ports[a].Len(), compareSites(a, b)) })
 }

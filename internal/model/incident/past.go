@@ -21,6 +21,7 @@ func (t *Tracker) unrecorded(lines lineset.Set) lineset.Set {
 			unheard = unheard.Union(LinesOf(c.cohorts).In(t.history.off.lately.Word).In(lines.Word))
 		}
 	}
+	lines = lines.Without(lines.In(t.history.failing).In(t.waiting.Word)) // Those still stand, and get their incident when their wait ends.
 	lines = lines.In(t.free).Without(t.onsets.through(t.source).In(t.spared.Word)).Union(unheard)
 	for _, c := range t.cases {
 		stood := c.Window <= t.source && (c.State == Open || t.source < c.Since)

@@ -82,7 +82,7 @@ func (t *Tracker) countLabelled(lines []uint32, label facts.Label) (n int) {
 
 func percentUp(part, whole int) int { return (100*part + whole - 1) / whole }
 
-// neighbours returns some lines that are in no incident, from the narrowest site at or above one that has enough.
+// neighbours returns some lines that are in no incident, and not off, from the narrowest site at or above one that has enough.
 // An inventory mostly lists a place's lines together, so it looks for them around the id of a line that is there.
 func (t *Tracker) neighbours(s site, line uint32) (found []uint32) {
 	unseen := t.topology.size(s)
@@ -93,7 +93,7 @@ func (t *Tracker) neighbours(s site, line uint32) (found []uint32) {
 			return
 		}
 		unseen--
-		if !t.held.Has(other) {
+		if !t.held.Has(other) && !t.history.off.lately.Has(other) {
 			found = append(found, other)
 		}
 	}

@@ -68,7 +68,7 @@ func (t *Tracker) besideUnpolled() (waiting lineset.Set) {
 		port := t.topology.holding(line)
 		return couldBeLostGasps(failed[port].Len(), dark[port].Len())
 	})
-	for neighbour, cause := range t.inquire(t.askUnpolled, neighbours.Word).answers {
+	for neighbour, cause := range t.inquire(t.askUnpolled, neighbours.Word).said {
 		if cause == unpolled {
 			sameMoment := func(line uint32) bool { return h.downFor(line) <= h.blindFor(neighbour)+together }
 			waiting = waiting.Union(failed[t.topology.holding(neighbour)].Where(sameMoment))

@@ -75,9 +75,21 @@ func TestACutAndAPowerCutThatBothBeganInAnOutageOfTheClusterAreToldApart(t *test
 func TestLinesThatWereOffLongAgoAreNoLostGasps(t *testing.T) {
 	s, back, stillOff := newScene(t, 10*node), span(0, 20), span(20, 28)
 	s.play(6, seen{off: span(0, port)})
-	s.play(42, seen{blind: back, off: stillOff})
+	s.play(42, seen{undecided: back, off: stillOff})
 	s.play(1, seen{clear: back, off: stillOff})
 	s.expectPages(1, "port region-0/node-0/port-0 20")
+}
+
+func TestPartOfAPortThatGoesDarkInAPowerCutPagesOnceItsModemsCouldHaveStarted(t *testing.T) {
+	s, dark, stillOff := newScene(t, 10*node), span(0, 20), span(20, 28)
+	s.play(6, seen{off: span(0, port)})
+	s.play(incident.Memory-1, seen{blind: dark, off: stillOff})
+	s.expectPages(0)
+	s.play(1, seen{blind: dark, off: stillOff})
+	s.expectPages(1, "port region-0/node-0/port-0 20")
+	if s.play(1, seen{clear: dark, off: stillOff}); !s.holder(0).Paging() || s.holder(0).Kind != incident.Fault {
+		t.Errorf("once they alert: %q", s.titles())
+	}
 }
 
 func TestACutInsideAPowerCutHasItsPortsLostGaspsToo(t *testing.T) {

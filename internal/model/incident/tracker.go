@@ -117,14 +117,13 @@ type Tracker struct {
 
 	askCauses AskCauses
 	askPolls  AskPolls
-	causes    map[uint32]wire.Cause // of the lines that were asked about, for the alerts being placed
-	waiting   lineset.Bitmap        // the lines that get no incident before their causes have come
-	answered  lineset.Set           // the lines whose cause has not been awaited all through their trouble. A new leader waits once more.
-	decisive  float64
-	lost      int64 // as in the newest Window
-	window    int64
-	now       time.Time // the window's end
-	source    int64     // the window whose alerts are being placed: an earlier one, if they are late
+	answers
+	waiting  lineset.Bitmap // the lines that get no incident before their causes have come
+	decisive float64
+	lost     int64 // as in the newest Window
+	window   int64
+	now      time.Time // the window's end
+	source   int64     // the window whose alerts are being placed: an earlier one, if they are late
 }
 
 // NewTracker returns a Tracker that knows of no window and no incident.

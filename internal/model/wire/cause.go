@@ -10,6 +10,8 @@ const (
 	CauseAwaited Cause = "awaited"
 	// HungUp is never sent. It is what a committee's answers come to if most of them are SessionEnded.
 	HungUp Cause = "hangup"
+	// CauseUnanswered is never sent either. The members that did not answer in time could have said that it is awaited.
+	CauseUnanswered Cause = "unanswered"
 )
 
 // NoPower is the metric in the reason of a collector that calls a line off.
