@@ -2,12 +2,10 @@ package collector
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -270,7 +268,7 @@ func TestAnOldPollAfterARestartTakesNoDeadLinkForReplaced(t *testing.T) {
 	})
 }
 
-func TestKnownIssueALinkThatDiesJustAfterARenameReadsHealthy(t *testing.T) {
+func TestALinkThatDiesJustAfterARenameGoesOnAlerting(t *testing.T) {
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBenchWith(t, data, assignment(0, names(0, 1)), rules{"link_up": {OnChange: true}})
@@ -291,7 +289,6 @@ func TestKnownIssueALinkThatDiesJustAfterARenameReadsHealthy(t *testing.T) {
 		b.write("link,line=L0,job=new,uplink=fibre up=0")
 		wantLetters(t, play(5, "new", "lte"), `A+`)
 		b.write("link,line=L0,job=new,uplink=lte up=1")
-		got := play(20, "new", "lte")
-		knownbug.Shows(t, strings.HasSuffix(got, "..."), "a line with a link that is down reads %s", got)
+		wantLetters(t, play(20, "new", "lte"), `A+`)
 	})
 }

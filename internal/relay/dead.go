@@ -162,7 +162,7 @@ func (h *shelf) dropStopped(l *line, now second, keptFor time.Duration) {
 			}
 		}
 		for _, s := range dead {
-			if !h.isLastWitness(s) {
+			if !h.isWitness(s, now) {
 				h.drop(s)
 			}
 		}

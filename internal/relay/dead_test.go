@@ -117,7 +117,11 @@ func TestAStateIsReplacedOnlyIfItsPollsWere(t *testing.T) {
 			poll("serial=B", sentAfter)
 			c.send("link", "serial=B", 1)
 			poll("serial=B", time.Hour)
-			if old.replaced != wasPolled || c.count != 3 {
+			kept := 3
+			if wasPolled { // The old polls stay with the old state, as a member's proof.
+				kept++
+			}
+			if old.replaced != wasPolled || c.count != kept {
 				t.Errorf("polled %t, sent after %v: replaced %t, among %d series", wasPolled, sentAfter, old.replaced, c.count)
 			}
 		}

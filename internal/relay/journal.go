@@ -189,21 +189,24 @@ func (r *Relay) copyHeldLocked() {
 		return
 	}
 	r.commitLocked() // The values include those samples, so they must come after them.
-	var chunk relayed.Chunk
+	var chunk, spells relayed.Chunk
 	var paces []byte
 	before := new(series)
 	flush := func() {
 		j.add(recordHeld, r.place, chunk.Bytes)
 		j.add(recordPaces, r.place, paces)
+		j.add(recordSpells, r.place, spells.Bytes)
 		chunk.Reset()
+		spells.Reset()
 		paces, before = paces[:0], new(series)
 	}
 	for start := len(j.unwritten); len(j.uncopied) > 0 && len(j.unwritten)-start < copiedAtOnce; j.uncopied = j.uncopied[1:] {
 		for _, s := range j.uncopied[0].series {
 			s.addHeld(&chunk)
+			s.addSpells(&spells)
 			paces = s.appendPace(paces, before)
 			s.loggedIn, before = j.era, s
-			if max(len(chunk.Bytes), len(paces)) >= relayed.FullChunk {
+			if max(len(chunk.Bytes), len(paces), len(spells.Bytes)) >= relayed.FullChunk {
 				flush()
 			}
 		}

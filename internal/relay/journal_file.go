@@ -23,7 +23,7 @@ import (
 //	body    its kind in 1 byte, a place in 8, and a chunk
 const (
 	// journalFolder has the format's number.
-	journalFolder = "journal-2"
+	journalFolder = "journal-3"
 	recordHeader  = 12
 	bodyHeader    = 9
 )
@@ -39,6 +39,8 @@ const (
 	recordForgotten
 	// recordPaces follows a recordHeld, and says when its series were heard from. It has no chunk: see pace.go.
 	recordPaces
+	// recordSpells follows that, and has a chunk with two entries for each spell of those series: see spells.go.
+	recordSpells
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

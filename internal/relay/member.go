@@ -80,6 +80,11 @@ func (r *Relay) serveMember(ctx context.Context, socket net.Conn, conn *tls.Conn
 			return err
 		}
 	}
+	if wanted.Version >= relayed.TellsSpells {
+		if err := m.write(opening.spells); err != nil {
+			return err
+		}
+	}
 	if err := r.sendThrough(m, m.opensThrough); err != nil {
 		return err
 	}
@@ -108,7 +113,7 @@ func (r *Relay) admit(m *member, who principal.Identity, wanted relayed.Subscrip
 	}
 	m.stream.readers[who.Name] = m
 	r.commitLocked()
-	opening := m.stream.open(r.place)
+	opening := m.stream.open(r.place, &r.shelf)
 	m.sent, m.opensThrough = m.stream.dropped, opening.place
 	if wanted.After <= r.place { // A later one is from a run whose journal is gone.
 		m.sent = min(max(m.sent, wanted.After), opening.place)

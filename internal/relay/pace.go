@@ -31,6 +31,8 @@ const (
 // A pace says when a series' samples arrived. Their own dates do not, since a device may stamp a state with its last change.
 type pace struct {
 	born, heard second
+	// since is the date of its first sample, or of the first after its last pause: see spells.go.
+	since int64
 	// beats counts the samples that came on its beat, and that a state which is sent on change would not have had.
 	beats uint8
 	// replaced says that it goes on under other labels: see replaced.go.
@@ -41,13 +43,17 @@ type pace struct {
 
 // take gives the series a sample that arrived at some Unix time.
 func (s *series) take(e *relayed.Entry, arrived time.Duration) {
-	before := s.step
+	before, last := s.step, s.values[s.newest()].at
 	s.heard = secondOf(arrived)
-	if s.replaced && e.At > s.values[s.newest()].at {
+	if s.replaced && e.At > last {
 		s.revive(s.heard)
 	}
+	s.begin(e.At)
 	if !s.note(e, arrived) {
 		return
+	}
+	if before > 0 && s.step > 2*before {
+		s.resume(last, e.At)
 	}
 	switch {
 	case s.step > int64(longestRepeat) && !s.measured():
@@ -106,7 +112,8 @@ func readPaces(record []byte, byNumber map[uint64]*series) error {
 			*field, record = *field+change, record[size:]
 		}
 		if s := byNumber[uint64(number)]; s != nil {
-			s.step, s.pace = step, pace{born: second(born), heard: second(heard), beats: record[0] &^ replacedFlag, replaced: record[0]&replacedFlag != 0}
+			since := min(s.since, born*int64(time.Second)) // Earlier formats have no recordSpells.
+			s.step, s.pace = step, pace{born: second(born), heard: second(heard), since: since, beats: record[0] &^ replacedFlag, replaced: record[0]&replacedFlag != 0}
 		}
 		record = record[1:]
 	}

@@ -44,19 +44,25 @@ func (r *Relay) openJournal() (*journal, error) {
 	return j, r.dropCopy(&j.files)
 }
 
-// migrateJournal takes over a journal of 0.7.0, which lacks only some kinds of records.
-// If there is one of each format, the operator has gone back to that release for a while, so ours is out of date.
+// migrateJournal takes over a journal of an earlier format, which lacks only some kinds of records.
+// If there is a later one too, the operator has gone back to that release for a while, so the later is out of date.
 func migrateJournal(data string) error {
-	first, present := filepath.Join(data, "journal-1"), filepath.Join(data, journalFolder)
-	if _, err := os.Stat(first); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+	formats := []string{"journal-1", "journal-2", journalFolder}
+	for i, format := range formats[:len(formats)-1] {
+		own, next := filepath.Join(data, format), filepath.Join(data, formats[i+1])
+		if _, err := os.Stat(own); errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if err := os.RemoveAll(next); err != nil {
+			return err
+		}
+		if err := os.Rename(own, next); err != nil {
+			return err
+		}
 	}
-	if err := os.RemoveAll(present); err != nil {
-		return err
-	}
-	return os.Rename(first, present)
+	return nil
 }
 
 type replay struct {
@@ -67,6 +73,9 @@ type replay struct {
 func (p *replay) take(kind recordKind, place uint64, chunk []byte) error {
 	if kind == recordPaces {
 		return readPaces(chunk, p.series)
+	}
+	if kind == recordSpells {
+		return readSpells(chunk, p.series)
 	}
 	arrived := time.Duration(place)
 	err := relayed.ReadChunk(chunk, func(e *relayed.Entry) {
@@ -81,6 +90,7 @@ func (p *replay) take(kind recordKind, place uint64, chunk []byte) error {
 		case kind == recordSamples:
 			p.passOnLocked(s, e, arrived)
 		default:
+			s.begin(e.At)
 			s.restore(e)
 		}
 	})
@@ -91,10 +101,11 @@ func (p *replay) take(kind recordKind, place uint64, chunk []byte) error {
 
 // define never refuses a series, since its samples were confirmed. Those that were dropped to make room for it are dropped again.
 func (p *replay) define(number uint64, d relayed.Definition, now second) *series {
-	if earlier := p.lines[d.Line].find(d); earlier != nil { // It had been dropped, and this one took its place.
+	earlier := p.lines[d.Line].find(d)
+	if earlier != nil { // It had been dropped, and this one took its place.
 		p.drop(earlier)
 	}
 	p.makeRoom(p.lines[d.Line], now)
-	p.series[number], p.lastNumber = p.add(number, d, now), max(p.lastNumber, number)
+	p.series[number], p.lastNumber = p.add(number, d, now).after(earlier), max(p.lastNumber, number)
 	return p.series[number]
 }

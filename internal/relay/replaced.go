@@ -2,29 +2,24 @@ package relay
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	identities "github.com/quorvet/quorvet/internal/collector/stream"
 )
 
-// A state that is sent on change takes new labels when its line's polled series do. A collector that saw the change knows that.
-// A new one would take the old series for another link, and alert for good on a fault that has ended under the new labels.
-//
-// So the relay marks a series as replaced once a later one has the labels that are polled now, in place of some that were.
-// The polls under the old labels are the proof, since a dead link that never had any would look the same.
-// A member's config may tell the two apart, so it is not dropped until its successor has been replaced in turn.
+// A state that is sent on change takes new labels when its line's polled series do. Package stream has the rule, and members apply it themselves.
+// But a relay cannot keep the old polls for ever. So it applies the rule too, and marks the state as replaced.
+// A member's config may tell the two states apart, so the old one and its last polls stay until its successor has been replaced in turn.
 
 const (
-	// fewBeats is enough to show which labels are polled.
+	// fewBeats is enough to show that a metric is polled.
 	fewBeats = 2
 	// settledAfter lets the members come to the same view first.
 	settledAfter = 5 * time.Minute
-	// lastWord is how far apart the words of one event may come: an old modem's last and a new one's first, or the states that begin a subscription.
-	lastWord = 5 * time.Second
 )
 
-func (h *shelf) reviewReplaced(l *line, now second) {
+// rivals returns the groups of a line's series that may be one state under several sets of labels.
+func (h *shelf) rivals(l *line) [][]*series {
 	unpolled := 0
 	for _, s := range l.series {
 		if !s.polled() {
@@ -32,185 +27,163 @@ func (h *shelf) reviewReplaced(l *line, now second) {
 		}
 	}
 	if unpolled < 2 {
-		return
+		return nil
 	}
-	for _, alike := range h.alike(slices.DeleteFunc(slices.Clone(l.series), (*series).polled)) {
-		if len(alike) < 2 || len(alike) > mostTested {
+	groups := h.alike(slices.DeleteFunc(slices.Clone(l.series), (*series).polled))
+	return slices.DeleteFunc(groups, func(alike []*series) bool { return len(alike) < 2 || len(alike) > mostTested })
+}
+
+func (h *shelf) reviewReplaced(l *line, now second) {
+	for _, alike := range h.rivals(l) {
+		h.dropReplaced(alike, h.review(alike), now)
+	}
+}
+
+// review marks the states that are replaced, and returns the series as which each is proven to go on.
+func (h *shelf) review(alike []*series) (heirs map[*series][]*series) {
+	evidence := identities.Evidence{Polls: h.pollsBeside(alike)}
+	for _, s := range alike {
+		evidence.Words = append(evidence.Words, h.whole(s))
+	}
+	heirs = map[*series][]*series{}
+	for i, old := range alike {
+		if evidence.Polls == nil && !old.replaced && h.identity(old).Poller == 0 { // That spares a line's sessions the comparison of all with all.
 			continue
 		}
-		h.review(alike, pollsBeside(alike[0], now), now)
-		h.dropReplaced(alike, now)
-	}
-}
-
-func (h *shelf) review(alike []*series, polls *polledLabels, now second) {
-	if !polls.shareNameWith(alike) { // That spares a line's sessions the comparison of all with all.
-		return
-	}
-	for _, next := range alike {
-		rest := h.identity(next).Rest
-		unpolled := polls.firstUnpolled(rest)
-		for _, old := range alike {
-			if old == next || !strings.Contains(string(old.Labels), unpolled) {
-				continue
+		stands := false
+		for j, next := range alike {
+			words, its := evidence.Words[i], evidence.Words[j]
+			relation := identities.Beside
+			if words.Rest == its.Rest && h.isResent(old, next, its.Last-words.Last) {
+				relation = identities.Replaced
+			} else if words.Rest != its.Rest && identities.MayGoOn(words, its, next.replaced) {
+				relation = evidence.Relate(words, its)
 			}
-			from, to := h.identity(old).Rest, rest
-			if from == to { // They differ only in their pollers.
-				from, to = old.Labels, next.Labels
+			if relation == identities.Replaced {
+				heirs[old] = append(heirs[old], next)
 			}
-			if old.replaced || !polls.changed(from, to) {
-				continue
+			stands = stands || old.replaced && relation != identities.Beside
+		}
+		old.replaced = stands || heirs[old] != nil
+	}
+	return heirs
+}
+
+// isResent reports whether a state now comes by another poller, which is ahead by some time. A device's own stamp is the same by all.
+func (h *shelf) isResent(old, next *series, lead int64) bool {
+	isLater := lead > 0 || lead == 0 && next.born > old.born
+	return isLater && (old.replaced || h.hasLostItsPoller(old, next))
+}
+
+// hasLostItsPoller reports whether the line is still polled by one state's poller, and no longer by another's. A standby's state is no replaced one.
+func (h *shelf) hasLostItsPoller(old, next *series) bool {
+	pollsFor := func(state *series) bool {
+		return slices.ContainsFunc(old.line.series, func(s *series) bool {
+			return s.beats >= fewBeats && s.Metric != state.Metric && !s.overdue(next.line.heard()) && h.identity(s).Poller == h.identity(state).Poller
+		})
+	}
+	return pollsFor(next) && !pollsFor(old)
+}
+
+// heard returns when a line last had a sample.
+func (l *line) heard() (last second) {
+	for _, s := range l.series {
+		last = max(last, s.heard)
+	}
+	return last
+}
+
+// pollsBeside returns the histories of the polled metrics that have any label of some states, whatever its value.
+func (h *shelf) pollsBeside(states []*series) (polls []identities.History) {
+	var names []string
+	for _, state := range states {
+		for name := range h.identity(state).Rest.All() {
+			if !slices.Contains(names, name) {
+				names = append(names, name)
 			}
-			if next.replaced && polls.firstUnpolled(next.Labels) == "" { // The polls have gone back to its labels.
-				next.revive(now)
-			}
-			old.replaced = !next.replaced && h.follows(next, old, alike) && polls.succeeded(h.identity(old).Rest, rest, alike)
 		}
 	}
-}
-
-// follows reports whether a series began well after another, and about when that last changed or later. If they ran side by side, they are two links.
-func (h *shelf) follows(next, old *series, alike []*series) bool {
-	changed, its := old.values[old.newest()].at, next.values[next.newest()].at
-	rest := h.identity(next).Rest
-	if rest == h.identity(old).Rest { // A device's own stamp is the same by all pollers.
-		return its > changed || its == changed && next.born > old.born
-	}
-	ended := changed - int64(lastWord)
-	return next.born.since(old.born) > lastWord && its >= ended && !slices.ContainsFunc(alike, func(s *series) bool {
-		return !s.replaced && s.born < secondOf(time.Duration(ended)) && h.identity(s).Rest == rest
-	})
-}
-
-// dropReplaced keeps the last to be replaced, and any other with a value that the rest lack. That may show that their link has worked.
-func (h *shelf) dropReplaced(alike []*series, now second) {
-	for _, s := range alike {
-		outlived := func(other *series) bool { return other.replaced && other.born > s.born }
-		settled := s.replaced && now.since(s.heard) > settledAfter
-		// It may be all that shows another state to be a second link, and no forerunner of its own successors.
-		ranBeside := func(other *series) bool {
-			return !other.replaced && s.born.since(other.born) >= -lastWord && h.identity(other).Rest != h.identity(s).Rest
-		}
-		if settled && slices.ContainsFunc(alike, outlived) && !slices.ContainsFunc(alike, ranBeside) && (s.measured() || s.addsNoValue(alike)) {
-			h.drop(s)
-		}
-	}
-}
-
-func (s *series) addsNoValue(alike []*series) bool {
-	for i, v := range s.values[:s.count] {
-		hasIt := func(other *series) bool {
-			return other.born > s.born && other.holds(v.bits, s.word(i)) < int(other.count)
-		}
-		if !slices.ContainsFunc(alike, hasIt) {
-			return false
-		}
-	}
-	return true
-}
-
-// polledLabels says which labels a line's series are polled with now, and which were in those that have ended.
-type polledLabels struct {
-	series, ended []*series
-	known         map[[2]string]bool
-}
-
-// pollsBeside returns those of a series' line, less its own metric.
-func pollsBeside(own *series, now second) *polledLabels {
-	polls := &polledLabels{known: map[[2]string]bool{}}
-	for _, s := range own.line.series {
-		switch {
-		case s.beats < fewBeats || s.Metric == own.Metric:
-		case s.overdue(now):
-			polls.ended = append(polls.ended, s)
-		default:
-			polls.series = append(polls.series, s)
+	all := states[0].line.series
+	for _, s := range all {
+		isNew := !slices.ContainsFunc(polls, func(h identities.History) bool { return h.Metric == s.Metric })
+		isPolled := s.beats >= fewBeats && s.Metric != states[0].Metric
+		if isNew && isPolled && slices.ContainsFunc(names, func(name string) bool { return s.Labels.Get(name) != "" }) {
+			polls = append(polls, h.history(s.line, s.Metric))
 		}
 	}
 	return polls
 }
 
-func (p *polledLabels) have(name, value string) bool {
-	has, known := p.known[[2]string{name, value}]
-	if !known {
-		has = slices.ContainsFunc(p.series, func(s *series) bool { return s.Labels.Get(name) == value })
-		p.known[[2]string{name, value}] = has
+// dropReplaced keeps each link's last to be replaced, and any other with a value that its heirs lack. That may show that their link has worked.
+func (h *shelf) dropReplaced(alike []*series, heirs map[*series][]*series, now second) {
+	for _, s := range alike {
+		outlived := func(other *series) bool { return other.replaced && other.born > s.born }
+		settled := s.replaced && now.since(s.heard) > settledAfter
+		needless := settled && slices.ContainsFunc(heirs[s], outlived) && (s.measured() || s.addsNoValue(heirs[s]))
+		if needless && !h.beganItsLink(s, heirs[s], alike) {
+			h.drop(s)
+		}
 	}
-	return has
 }
 
-// shareNameWith reports whether any series is polled with a label, whatever its value, that one of some others has.
-func (p *polledLabels) shareNameWith(others []*series) bool {
-	var checked []string
-	for _, other := range others {
-		for name := range other.Labels.All() {
-			if slices.Contains(checked, name) {
-				continue
-			}
-			hasIt := func(s *series) bool { return s.Labels.Get(name) != "" }
-			if slices.ContainsFunc(p.series, hasIt) || slices.ContainsFunc(p.ended, hasIt) {
+// beganItsLink reports whether a state had the first word under a label that its heirs have kept, and another link has not.
+// That word may be all that shows the two links to have run side by side.
+func (h *shelf) beganItsLink(s *series, heirs, alike []*series) bool {
+	own := h.whole(s)
+	for _, other := range alike {
+		its := h.identity(other).Rest
+		for name := range (own.Rest + "," + its).All() {
+			value := own.Rest.Get(name)
+			hasIt := func(state *series) bool { return state.line != nil && h.identity(state).Rest.Get(name) == value }
+			hadItFirst := func(state *series) bool { return state != s && hasIt(state) && h.whole(state).First <= own.First }
+			if its.Get(name) != value && slices.ContainsFunc(heirs, hasIt) && !slices.ContainsFunc(alike, hadItFirst) {
 				return true
 			}
-			checked = append(checked, name)
 		}
 	}
 	return false
 }
 
-// succeeded reports whether, in each label in which two sets differ, polls with the first's value ended before anything began with the second's.
-// That includes the states which are compared, though a new modem's first word may come just before the old one's last poll.
-func (p *polledLabels) succeeded(from, to identities.Labels, states []*series) bool {
-	for name := range (from + "," + to).All() {
-		old, now := from.Get(name), to.Get(name)
-		if old == now {
-			continue
+func (s *series) addsNoValue(heirs []*series) bool {
+	for i, v := range s.values[:s.count] {
+		hasIt := func(other *series) bool {
+			return other.line != nil && other.holds(v.bits, s.word(i)) < int(other.count)
 		}
-		var ended second
-		for _, s := range p.ended {
-			if s.Labels.Get(name) == old {
-				ended = max(ended, s.heard)
-			}
-		}
-		beganBefore := func(all []*series, by time.Duration) bool {
-			return slices.ContainsFunc(all, func(s *series) bool { return s.Labels.Get(name) == now && ended.since(s.born) > by })
-		}
-		if ended == 0 || beganBefore(p.series, 0) || beganBefore(p.ended, 0) || beganBefore(states, lastWord) {
+		if !slices.ContainsFunc(heirs, hasIt) {
 			return false
 		}
 	}
 	return true
 }
 
-// isLastWitness reports whether a series that has stopped is all that shows that some state's label was polled.
-func (h *shelf) isLastWitness(s *series) bool {
+// isWitness reports whether a series that has stopped may yet show whether a state has been replaced.
+// It has a label of that state which is no longer polled, or it ran beside one that has.
+func (h *shelf) isWitness(s *series, now second) bool {
+	own := h.whole(s)
+	return slices.ContainsFunc(s.line.series, func(other *series) bool {
+		if other.Metric != s.Metric || !other.overdue(now) {
+			return false
+		}
+		its := h.whole(other)
+		ranBeside := its.Rest != own.Rest && its.First <= own.Last && own.First <= its.Last
+		return (other == s || ranBeside) && h.isLastWithLabel(other, other == s)
+	})
+}
+
+// isLastWithLabel reports whether a series has a label of some state, and no later series of its metric has.
+// If it must be alone, no other polled series may have that label at all.
+func (h *shelf) isLastWithLabel(s *series, alone bool) bool {
 	for name, value := range s.Labels.All() {
 		needsIt := func(state *series) bool {
-			return !state.polled() && !state.replaced && h.identity(state).Rest.Get(name) == value
+			return !state.polled() && h.identity(state).Rest.Get(name) == value
 		}
-		showsIt := func(other *series) bool { return other != s && other.polled() && other.Labels.Get(name) == value }
+		showsIt := func(other *series) bool {
+			isLater := other.Metric == s.Metric && other.heard > s.heard
+			return other != s && other.polled() && (alone || isLater) && other.Labels.Get(name) == value
+		}
 		if !slices.ContainsFunc(s.line.series, showsIt) && slices.ContainsFunc(s.line.series, needsIt) {
 			return true
 		}
 	}
 	return false
-}
-
-// firstUnpolled returns one of some labels that no series has, with its value, or nothing.
-func (p *polledLabels) firstUnpolled(labels identities.Labels) string {
-	for name, value := range labels.All() {
-		if !p.have(name, value) {
-			return name + "=" + value
-		}
-	}
-	return ""
-}
-
-// changed reports whether, in each label in which two sets differ, some series has the second's value and none the first's.
-func (p *polledLabels) changed(from, to identities.Labels) bool {
-	for name := range (from + "," + to).All() {
-		if old, now := from.Get(name), to.Get(name); old != now && (!p.have(name, now) || p.have(name, old)) {
-			return false
-		}
-	}
-	return from != to
 }

@@ -38,6 +38,9 @@ type line struct {
 	streams []*stream
 	// left is when it last became a stray, if it did in this run.
 	left second
+	// earlier has the spells before its series' last pauses, and changedAt is when the last of all began.
+	earlier   []spell
+	changedAt int64
 }
 
 type series struct {
@@ -68,7 +71,7 @@ func (h *shelf) find(first *feed.Sample, now second) *series {
 		return nil
 	}
 	h.lastNumber++
-	return h.add(h.lastNumber, definition, now)
+	return h.add(h.lastNumber, definition, now).after(known)
 }
 
 // continues reports whether a total of deltas can go on with a sample. The feed's own begins at zero after a restart.
@@ -116,6 +119,7 @@ func (h *shelf) add(number uint64, d relayed.Definition, now second) *series {
 func (h *shelf) drop(s *series) {
 	l := s.line
 	l.series, s.line = slices.DeleteFunc(l.series, func(other *series) bool { return other == s }), nil
+	l.earlier = slices.DeleteFunc(l.earlier, func(one spell) bool { return one.of == s })
 	delete(h.bases, s)
 	h.count--
 	if l.streams == nil {

@@ -56,10 +56,10 @@ type frame struct {
 // An opening is what a connection begins with: the stream's series and their values, as of some place.
 type opening struct {
 	frames []byte
-	// extras is for the members that know relayed.ListsLines.
-	extras []byte
-	place  uint64
-	made   time.Time
+	// extras is for the members that know relayed.ListsLines, and spells for those that know relayed.TellsSpells.
+	extras, spells []byte
+	place          uint64
+	made           time.Time
 }
 
 func (q *queue) enqueue(to *stream, e *relayed.Entry) {
@@ -116,13 +116,14 @@ func (s *stream) after(place uint64) []frame {
 }
 
 // open returns the stream's opening. All its samples must be sealed, at the given place or before.
-func (s *stream) open(place uint64) *opening {
+func (s *stream) open(place uint64, h *shelf) *opening {
 	if s.opening != nil && s.opening.place >= s.dropped {
 		return s.opening
 	}
 	o := &opening{place: place, made: time.Now()}
 	o.frames = s.appendHeld(nil, relayed.KindHeld)
 	o.extras = s.appendHeld(relayed.LinesFrames(s.names), relayed.KindReplaced)
+	o.spells = h.spellFrames(s.lines, secondOf(unixNow()))
 	s.opening = o
 	return o
 }

@@ -102,9 +102,10 @@ type Detector struct {
 	// relabelled has each series' key before and after a change of config.
 	relabelled map[[2]anchor.Key]bool
 
-	downtimes      []*downtime           // by line, as far as any has one: see down.go
-	polledAs       map[string][]polledAs // by line: see series_polled.go
-	skippedLife    map[string]int64      // by line: see read_skipped.go
+	downtimes      []*downtime                 // by line, as far as any has one: see down.go
+	histories      map[string][]stream.History // by line: see series_polled.go
+	lastEvidence   stream.Evidence             // is kept for its memory
+	skippedLife    map[string]int64            // by line: see read_skipped.go
 	watchDowntimes func(line string, record []byte)
 
 	verdicts verdicts
@@ -139,7 +140,7 @@ func (d *Detector) SetLines(names []string) {
 			to = -1
 			d.clearShelves(name)
 			delete(d.skippedLife, name)
-			delete(d.polledAs, name)
+			delete(d.histories, name)
 		}
 		moved[i] = to
 	}

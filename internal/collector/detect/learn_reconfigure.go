@@ -15,7 +15,6 @@ import (
 // Reconfigure replaces the config while the detector runs. A series keeps what it has learnt, unless it is now ignored
 // or of another kind. A Stream has cached what the old config said of it, so the caller must make new ones.
 func (d *Detector) Reconfigure(config Config) {
-	d.polledAs = nil // What passed for polls may be states.
 	d.beforeChange()
 	for r := range d.claims { // Their streams get no more samples.
 		d.settle(r)

@@ -73,7 +73,7 @@ func (d *Detector) missedBy(st *Stream, at int64, interval float32) int64 {
 }
 
 // noteSkipped takes a sample that its feed passed over, and has read only since. It leaves a mark if it would still be its series' news.
-func (d *Detector) noteSkipped(line int, st *Stream, at int64) {
+func (d *Detector) noteSkipped(line int, st *Stream, at int64, s Sample) {
 	id, known := d.ids[st.Metric]
 	if st.generation != d.generation {
 		if st.ref.metric = int32(id); !known || d.metrics[id].config.Ignore || !d.identify(line, st) || !d.match(st, d.group(line, id, st.id.Part)) {
@@ -84,8 +84,21 @@ func (d *Detector) noteSkipped(line int, st *Stream, at int64) {
 	if st.refusal != Taken {
 		return
 	}
-	if _, s, o := d.view(st.ref); at > o.Source.Newest.Time && o.fedBy(st) {
-		d.mark(line, st, Late, at+2*int64(min(s.Reader.Interval, float32(longestPeriod))))
+	if s.Word == "" && !s.held {
+		d.noteUntested(st, stream.Sample{Time: at, Value: s.Value})
+	}
+	if _, own, o := d.view(st.ref); at > o.Source.Newest.Time && o.fedBy(st) {
+		d.mark(line, st, Late, at+2*int64(min(own.Reader.Interval, float32(longestPeriod))))
+	}
+}
+
+// noteUntested takes a poll that is too old to test. If it is the last that is known, and found its link down, no repair has been seen.
+// So until the series is polled again, an old state that is read later must not pass the line.
+func (d *Detector) noteUntested(st *Stream, one stream.Sample) {
+	m, o := d.bound(st.ref)
+	if m.role != noRole && !st.InLabel() && one.Time > o.Source.Newest.Time && m.showsDown(one.Value) {
+		o.editRare().untestedUntil = max(o.rare().untestedUntil, d.present()+int64(longestGuess))
+		d.forecast.void(int(o.Line))
 	}
 }
 

@@ -245,7 +245,7 @@ func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness)
 		return Taken
 	}
 	if s.Time < last.Time { // It shows that the series began before it was read.
-		o.Began = min(o.Began, s.Time)
+		o.Began, o.Source.Since = min(o.Began, s.Time), min(o.Source.Since, s.Time)
 	}
 	open := d.present()
 	if freshness != stream.Fresh && s.Time < open-int64(wire.AcceptanceLife) && m.role == linkState && m.failure(s.Value) > 0 { // The cluster may have forgotten that this was accepted.
@@ -258,6 +258,8 @@ func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness)
 		}
 		d.noteWorked(r, last)
 		at = max(at, open)
+	} else if s.Time > last.Time && last.Time != 0 && s.Value != last.Value { // The last may not have been tested yet.
+		d.noteWorked(r, last)
 	}
 	result := Taken
 	if freshness != stream.ReadBack || m.role == linkState && m.failure(s.Value) > 0 { // That a link was once up does not show that its device is alive.
@@ -273,6 +275,9 @@ func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness)
 	}
 	if s.Time > last.Time {
 		d.noteReadBack(r, last.Time == 0, freshness)
+	}
+	if last.Time == 0 {
+		d.doubtForerunners(r, s)
 	}
 	o.note(s, at)
 	d.forecast.void(int(o.Line))
@@ -333,7 +338,10 @@ func (d *Detector) withHeldStates(b *batch, id MetricID, samples []sample) []sam
 			samples = append(samples, again)
 		}
 	}
-	return slices.DeleteFunc(samples, func(s sample) bool { return d.awaitsReview(ref{int32(id), int32(s.slot)}, b.start) })
+	return slices.DeleteFunc(samples, func(s sample) bool {
+		r := ref{int32(id), int32(s.slot)}
+		return d.isReplaced(r) || d.awaitsReview(r, b.start)
+	})
 }
 
 // InLabel reports whether the stream has given a state in a label. Other streams then give its other words.

@@ -1,10 +1,6 @@
 package detect
 
-import (
-	"math"
-
-	"github.com/quorvet/quorvet/internal/collector/stream"
-)
+import "github.com/quorvet/quorvet/internal/collector/stream"
 
 // A relay holds the last values of each stream, and a collector compares its states with them whenever it may have missed a change.
 // Most are those that it has. They only confirm their states: they are no sign of life, and take no series over.
@@ -21,27 +17,14 @@ func (d *Detector) RecheckStates(line int) {
 }
 
 // Recall is Take for a value that a relay has held. The newest of a stream must be Stale, and any other ReadBack.
-// A stream that seems to have been replaced gets no series of its own beside its successor's. It shows only whether that link has worked.
 func (d *Detector) Recall(line int, st *Stream, s Sample, replaced bool) Outcome {
 	s.held = true
-	heir, found := ref{}, false
+	result := d.Take(line, st, s)
+	d.noteHeld(st, replaced)
 	if replaced {
-		heir, found = d.successorOf(line, st)
+		d.bequeathAtOnce(line)
 	}
-	if !found {
-		result := d.Take(line, st, s)
-		d.noteHeld(st, replaced)
-		return result
-	}
-	at, refusal := nanoseconds(s.Time)
-	isValue := !st.InLabel()
-	if s.Word != "" {
-		s.Value, isValue = d.readWord(st, s.Word)
-	}
-	if refusal == Taken && isValue {
-		d.noteWorked(heir, stream.Sample{Time: at, Value: s.Value})
-	}
-	return Late
+	return result
 }
 
 // A holding is what a relay has last said of a state's streams.
@@ -63,28 +46,6 @@ func (d *Detector) noteHeld(st *Stream, replaced bool) {
 	} else if o.rare().held == notHeld {
 		o.editRare().held = heldReplaced
 	}
-}
-
-// successorOf returns the newest series with the declared labels of a stream that has none itself.
-func (d *Detector) successorOf(line int, st *Stream) (heir ref, found bool) {
-	id, known := d.ids[st.Metric]
-	if !known || st.generation == d.generation {
-		return heir, false
-	}
-	if !st.begun {
-		d.begin(st)
-	}
-	st.ref.metric = int32(id)
-	if !d.identify(line, st) {
-		return heir, false
-	}
-	group, newest := d.group(line, id, st.id.Part), int64(math.MinInt64)
-	for _, r := range group {
-		if _, o := d.bound(r); o.Source.Newest.Time > newest {
-			heir, newest = r, o.Source.Newest.Time
-		}
-	}
-	return heir, len(group) > 0 && !d.match(st, group)
 }
 
 // isNews reports whether a held value must be tested at once. That a link is up can wait until its line is heard from, unless it was down.

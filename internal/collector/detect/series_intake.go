@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"math"
 	"reflect"
 	"slices"
@@ -91,6 +92,7 @@ type Sample struct {
 	Arrived   time.Duration
 	Freshness stream.Freshness
 	// Follows, if set, is the later time of a sample that was sent before this one, which is read back.
+	// For a bygone one it is the start of the spell that it stands for.
 	Follows int64
 	// held says that a relay has held it, so the test may have had it before: see read_recalled.go.
 	held bool
@@ -109,7 +111,9 @@ func (d *Detector) Take(line int, st *Stream, s Sample) Outcome {
 		return Taken
 	}
 	if s.Freshness == stream.Bygone {
-		d.noteOldPoll(line, st, at)
+		if refusal == Taken {
+			d.noteOldPoll(line, st, min(cmp.Or(s.Follows, at), at), at)
+		}
 		return Late
 	}
 	if !st.begun {
@@ -149,10 +153,10 @@ func (d *Detector) takeOwn(line int, st *Stream, s Sample) Outcome {
 		return Ignored
 	}
 	if (s.Freshness == stream.ReadBack || s.held) && !d.givesOnChange(st.Metric, st.Labels) {
-		d.noteSkipped(line, st, at)
+		d.noteSkipped(line, st, at, s)
 		if !s.held && refusal == Taken {
 			d.takeSkipped(line, st, s, at)
-			d.noteOldPoll(line, st, at)
+			d.noteOldPoll(line, st, at, at)
 		}
 		return Late
 	}
@@ -194,7 +198,8 @@ func (d *Detector) admit(line int, st *Stream, one stream.Sample, s Sample, refu
 			d.noteWorked(st.ref, one)
 		}
 		d.noteLateLife(st.ref, one)
-		d.noteOldPoll(line, st, one.Time)
+		d.noteUntested(st, one)
+		d.noteOldPoll(line, st, one.Time, one.Time)
 		return Late
 	}
 	if st.Sum != nil {
@@ -399,8 +404,8 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	m, s, o := d.view(st.ref)
 	interval, replica := time.Duration(min(s.Reader.Interval, float32(longestPeriod))), st.id.Rest == o.Source.Rest
 	if !replica {
-		d.notePolledAs(int(o.Line), o.Source.Rest, o.Source.Newest.Time)
-		d.notePolledAs(int(o.Line), st.id.Rest, one.Time)
+		d.noteSource(m, o)
+		d.notePolls(int(o.Line), m.name, stream.Spell{Part: st.id.Part, Rest: st.id.Rest, First: one.Time, Last: one.Time})
 	}
 	if !replica && o.Source.TakesTurns(&odd.rival, one) && d.mayTakeTurn(st.ref, odd.rival.Held, one.Value) {
 		odd.rival.Hold(one, arrived)
@@ -487,12 +492,16 @@ func (d *Detector) takeOver(st *Stream) Outcome {
 	}
 	d.unmarkSource(st.ref)
 	odd.rival.Held = slices.DeleteFunc(odd.rival.Held, func(one stream.Sample) bool { return one.Time <= o.Source.Newest.Time })
+	if st.id.Rest != o.Source.Rest && len(odd.rival.Held) > 0 {
+		o.Source.Since = odd.rival.Held[0].Time
+	}
 	o.Source.Identity, o.Unlike, s.Reader.SwitchedAt = st.id, 0, o.Source.Newest.Time+1
 	d.rename(int(o.Line), MetricID(st.ref.metric), st.id.Part)
+	result := d.release(st)
 	if o.Source.Former != nil {
 		d.bequeathAtOnce(int(o.Line))
 	}
-	return d.release(st)
+	return result
 }
 
 // split gives a rival a series of its own.
@@ -507,7 +516,7 @@ func (d *Detector) split(st *Stream) Outcome {
 	st.ref = r
 	if _, o := d.bound(old); o.Source.Former != nil && o.Source.Former.Rest == st.id.Rest { // It had only paused.
 		_, fresh := d.bound(r)
-		fresh.Source, o.Source = stream.Source{Identity: o.Source.Identity}, stream.Source{Identity: st.id, Newest: o.Source.Newest}
+		fresh.Source, o.Source = stream.Source{Identity: o.Source.Identity}, stream.Source{Identity: st.id, Newest: o.Source.Newest, Since: o.Source.Newest.Time + 1}
 		_, s, _ := d.at(old)
 		st.ref, s.Reader.SwitchedAt = old, o.Source.Newest.Time+1
 		d.rename(line, id, st.id.Part)

@@ -2,7 +2,6 @@ package detect
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
@@ -12,101 +11,130 @@ import (
 // The labels with which a line has been polled show whether its states have been replaced: see series_replaced.go.
 // Its series have those of the present. This file remembers the others: those of old samples, and of streams that have lost or never got a series.
 
-// mostPolledAs bounds the sets of labels of one line. Past that a replaced state may not be known for one, which blinds its line.
-const mostPolledAs = 32
+// mostHistories bounds the metrics of a line whose past is remembered. Any other proves nothing.
+const mostHistories = 32
 
-// A period is from the first to the last poll that is known.
-type period struct{ first, last int64 }
-
-var never = period{math.MaxInt64, math.MinInt64}
-
-func (p period) join(other period) period {
-	return period{min(p.first, other.first), max(p.last, other.last)}
+func (d *Detector) noteSpell(line int, metric string, spell stream.Spell) {
+	name := d.lines[line]
+	all := d.histories[name]
+	at := slices.IndexFunc(all, func(h stream.History) bool { return h.Metric == metric })
+	if at < 0 {
+		if len(all) == mostHistories {
+			return
+		}
+		if d.histories == nil {
+			d.histories = map[string][]stream.History{}
+		}
+		at, all = len(all), append(all, stream.History{Metric: metric})
+		d.histories[name] = all
+	}
+	all[at].Add(spell)
 }
 
-// polledAs has some undeclared labels with which a line was polled. It is kept for retiredAfter from the time that it was noted.
-type polledAs struct {
-	rest stream.Labels
-	period
-	noted int64
+// spell is the time for which a series has had its present labels. 0.7.0 did not save when that began.
+func (o *binding) spell() stream.Spell {
+	spell := o.Source.Spell()
+	spell.First = cmp.Or(spell.First, o.earliest())
+	return spell
 }
 
-func (d *Detector) notePolledAs(line int, rest stream.Labels, at int64) {
-	name, now := d.lines[line], d.present()
-	all := d.polledAs[name]
-	if i := slices.IndexFunc(all, func(p polledAs) bool { return p.rest == rest }); i >= 0 {
-		all[i].period, all[i].noted = all[i].join(period{at, at}), now
+// noteSource remembers a series' labels, which it may be about to lose.
+func (d *Detector) noteSource(m *metric, o *binding) {
+	if o.Claimed && o.Source.Newest.Time != 0 {
+		d.noteSpell(int(o.Line), m.name, o.spell())
+	}
+}
+
+// noteOldPoll takes a sample that is not tested, and shows only which labels its metric had from one time to another.
+func (d *Detector) noteOldPoll(line int, st *Stream, first, last int64) {
+	meaning, id := d.meaningOfStream(st), st.id
+	if meaning.Ignore {
 		return
 	}
-	all = slices.DeleteFunc(all, func(p polledAs) bool { return now-p.noted > int64(retiredAfter) })
-	if len(all) < mostPolledAs {
-		all = append(all, polledAs{rest, period{at, at}, now})
+	if !st.identified {
+		id = new(stream.Identify(st.Labels, st.Targeted, d.config, *meaning))
 	}
-	if d.polledAs == nil {
-		d.polledAs = map[string][]polledAs{}
-	}
-	d.polledAs[name] = all
+	d.notePolls(line, st.Metric, stream.Spell{Part: id.Part, Rest: id.Rest, First: first, Last: last})
 }
 
-// noteOldPoll takes a sample that is too old to test, of anything but a state that is sent on change.
-func (d *Detector) noteOldPoll(line int, st *Stream, at int64) {
-	meaning := d.meaningOfStream(st)
-	switch {
-	case meaning.Ignore || meaning.Measures == profile.Cause:
-	case st.identified:
-		d.notePolledAs(line, st.id.Rest, at)
-	default:
-		d.notePolledAs(line, stream.Identify(st.Labels, st.Targeted, d.config, *meaning).Rest, at)
+// notePolls takes a spell that no series is fed by. A series under other labels may have been away meanwhile.
+func (d *Detector) notePolls(line int, metric string, polls stream.Spell) {
+	if id, known := d.ids[metric]; known && showsLabels(&d.metrics[id].config) {
+		siblings, _ := d.siblings(line, id)
+		for _, r := range siblings {
+			_, o := d.bound(r)
+			if !o.Claimed || o.Source.Newest.Time == 0 || o.Source.Part != polls.Part || o.Source.Rest == polls.Rest {
+				continue
+			}
+			o.Source.Since = cmp.Or(o.Source.Since, o.earliest())
+			if ended, yields := o.Source.Yield(polls.First); yields {
+				d.noteSpell(line, metric, ended)
+			}
+		}
 	}
+	d.noteSpell(line, metric, polls)
+}
+
+// evidence returns what a line's past shows about one metric's states. It is valid until the next call.
+func (d *Detector) evidence(state ref) *stream.Evidence {
+	own, o := d.bound(state)
+	e, past := &d.lastEvidence, d.histories[d.lines[o.Line]]
+	e.Words, e.Polls = e.Words[:0], e.Polls[:0]
+	pollsOf := func(metric string) *stream.History {
+		at := slices.IndexFunc(e.Polls, func(h stream.History) bool { return h.Metric == metric })
+		if at < 0 {
+			at = len(e.Polls)
+			e.Polls = slices.Grow(e.Polls, 1)[:at+1]
+			e.Polls[at] = stream.History{Metric: metric, Spells: e.Polls[at].Spells[:0]}
+		}
+		return &e.Polls[at]
+	}
+	for _, h := range past {
+		if h.Metric == own.name {
+			e.Words = append(e.Words, h.Spells...)
+		} else if showsLabels(d.meaningOfStream(&Stream{Metric: h.Metric})) {
+			polls := pollsOf(h.Metric)
+			polls.Spells, polls.Forgotten = append(polls.Spells, h.Spells...), h.Forgotten
+		}
+	}
+	for _, r := range d.index[o.Line].refs {
+		m, its := d.bound(r)
+		isRemembered := len(past) < mostHistories || slices.ContainsFunc(past, func(h stream.History) bool { return h.Metric == m.name })
+		switch {
+		case !its.Claimed || its.Source.Newest.Time == 0:
+		case m == own:
+			e.Words = append(e.Words, its.spell())
+		case showsLabels(&m.config) && isRemembered:
+			polls := pollsOf(m.name)
+			polls.Spells = append(polls.Spells, its.spell())
+		}
+	}
+	return e
+}
+
+// showsLabels reports whether a metric is sent for as long as its labels are in use.
+func showsLabels(m *profile.Meaning) bool { return !m.OnChange && m.Measures != profile.Cause }
+
+// savedHistories returns those of the lines that have a state which is sent on change.
+func (d *Detector) savedHistories() map[string][]stream.History {
+	saved := map[string][]stream.History{}
+	for line, name := range d.lines {
+		past := d.histories[name]
+		if past != nil && slices.ContainsFunc(d.index[line].refs, func(r ref) bool { return d.metrics[r.metric].config.OnChange }) {
+			saved[name] = past
+		}
+	}
+	return saved
 }
 
 // polledWith reports whether some polled metric of a state's line has a label with some value at present.
-func (d *Detector) polledWith(r ref, name, value string) bool {
-	_, o := d.bound(r)
-	return slices.ContainsFunc(d.index[o.Line].refs, func(polled ref) bool {
-		return d.hasPolledLabel(r, polled, name, value) && !d.isRetired(polled)
+func (d *Detector) polledWith(state ref, name, value string) bool {
+	_, o := d.bound(state)
+	return slices.ContainsFunc(d.index[o.Line].refs, func(r ref) bool {
+		m, its := d.bound(r)
+		isPolled := r.metric != state.metric && its.Claimed && !its.onChange(m)
+		return isPolled && cmp.Or(its.Source.Rest.Get(name), its.Source.Part.Get(name)) == value && !d.isRetired(r)
 	})
-}
-
-// wasPolledWith returns when a state's line is known to have been polled with a label, besides the present.
-// A saved series only adds to what this run has seen. By itself it would not say which other labels were polled beside it.
-func (d *Detector) wasPolledWith(r ref, name, value string) period {
-	_, o := d.bound(r)
-	known := never
-	for _, p := range d.polledAs[d.lines[o.Line]] {
-		if p.rest.Get(name) == value {
-			known = known.join(p.period)
-		}
-	}
-	if known == never {
-		return never
-	}
-	for _, polled := range d.index[o.Line].refs {
-		if _, its := d.bound(polled); d.hasPolledLabel(r, polled, name, value) && d.isRetired(polled) {
-			known = known.join(period{its.Source.Newest.Time, its.Source.Newest.Time})
-		}
-	}
-	return known
-}
-
-// polledSideBySide reports whether a polled metric of a state's line has a series for each of two values of a label, and they are otherwise declared alike.
-// A stream that only goes on from another takes its series over, so these have overlapped. Unlike polledAs, that is still known after a restart.
-func (d *Detector) polledSideBySide(r ref, name, one, other string) bool {
-	_, o := d.bound(r)
-	refs := d.index[o.Line].refs
-	return slices.ContainsFunc(refs, func(a ref) bool {
-		_, first := d.bound(a)
-		return d.hasPolledLabel(r, a, name, one) && slices.ContainsFunc(refs, func(b ref) bool {
-			_, second := d.bound(b)
-			return b.metric == a.metric && second.Source.Part == first.Source.Part && d.hasPolledLabel(r, b, name, other)
-		})
-	})
-}
-
-func (d *Detector) hasPolledLabel(state, other ref, name, value string) bool {
-	m, its := d.bound(other)
-	isPolled := other.metric != state.metric && its.Claimed && !its.onChange(m)
-	return isPolled && cmp.Or(its.Source.Rest.Get(name), its.Source.Part.Get(name)) == value
 }
 
 func (d *Detector) isRetired(r ref) bool {

@@ -3,18 +3,15 @@ package detect
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
-// A state that is sent on change never stops, so its own samples cannot show whether a series under other labels
-// replaces it or runs beside it. Its line's polled metrics can: it is replaced once one of them has had the same change of labels.
-// A collector that was not there learns of that change from the old polls in Kafka, or from its relay.
+// Package stream has the rule for when a state that is sent on change goes on under other labels. This file applies it.
+// A collector that was not there learns of the polls from Kafka's past, or from its relay.
 // The labels that are polled now prove nothing by themselves, since a dead link may never have had counters. They only make the line blind.
 
-// lastWord is how far apart the words of one event may come: an old modem's last and a new one's first, or the states that begin a subscription.
-const lastWord = int64(5 * time.Second)
+const lastWord = int64(stream.LastWord)
 
 // reviewReplaced follows each window, for such a state that has siblings.
 func (d *Detector) reviewReplaced(r ref, siblings []ref) {
@@ -23,19 +20,18 @@ func (d *Detector) reviewReplaced(r ref, siblings []ref) {
 		o.editRare().revived = false
 		d.rename(int(o.Line), MetricID(r.metric), o.Source.Part)
 	}
-	heir := slices.IndexFunc(siblings, func(other ref) bool { return d.replaces(other, r) })
-	if heir < 0 && o.rare().Replaced && d.staysReplaced(r, siblings) {
+	replaced := len(d.heirs(r, siblings)) > 0
+	o.editRare().Rivalled = !replaced && d.rivalled(r, siblings)
+	if replaced == o.rare().Replaced {
 		return
 	}
-	o.editRare().Rivalled = heir < 0 && d.rivalled(r, siblings)
-	if (heir >= 0) == o.rare().Replaced {
-		return
-	}
-	o.editRare().Replaced = heir >= 0
+	o.editRare().Replaced = replaced
 	d.rename(int(o.Line), MetricID(r.metric), o.Source.Part)
-	if heir < 0 {
+	if !replaced {
+		m.at(r.slot).Retired = false
 		return
 	}
+	d.noteWorked(r, o.Source.Newest) // One that was read back has not been tested.
 	s := m.at(r.slot)
 	reach := s.Reach
 	s.forget()
@@ -72,12 +68,13 @@ func (d *Detector) isReplaced(r ref) bool {
 
 // bequeathReach says that a link has worked to all that go on from it, so that one which is down under its latest labels is no unused port.
 func (d *Detector) bequeathReach(r ref, siblings []ref) {
-	m, o := d.bound(r)
+	_, o := d.bound(r)
 	for heirs, done := []ref{r}, 0; done < len(heirs); done++ {
-		for _, other := range siblings {
-			if !slices.Contains(heirs, other) && d.replaces(other, heirs[done]) {
+		for _, other := range d.heirs(heirs[done], siblings) {
+			if !slices.Contains(heirs, other) {
 				heirs = append(heirs, other)
-				m.at(other.slot).inheritReach()
+				_, heir, _ := d.at(other)
+				heir.inheritReach()
 				d.verdicts.wake(o.Line)
 			}
 		}
@@ -88,7 +85,13 @@ func (d *Detector) bequeathReach(r ref, siblings []ref) {
 func (d *Detector) bequeathAtOnce(line int) {
 	for _, r := range d.index[line].refs {
 		m, o := d.bound(r)
-		if o.sibling && o.onChange(m) && !o.rare().Replaced && m.at(r.slot).Reach >= justReached {
+		if !o.sibling || !o.onChange(m) || o.rare().Replaced || o.Source.Newest.Time == 0 {
+			continue
+		}
+		if _, s, _ := d.view(r); s.Reader.LastTime == 0 {
+			d.noteWorked(r, o.Source.Newest)
+		}
+		if _, s, _ := d.view(r); s.Reach >= justReached {
 			siblings, _ := d.siblings(line, MetricID(r.metric))
 			d.bequeathReach(r, siblings)
 		}
@@ -114,60 +117,46 @@ func (d *Detector) awaitsReview(r ref, start int64) bool {
 		return false
 	}
 	siblings, _ := d.siblings(int(o.Line), MetricID(r.metric))
-	return d.rivalled(r, siblings) || slices.ContainsFunc(siblings, func(other ref) bool { return d.replaces(other, r) })
+	return d.rivalled(r, siblings) || len(d.heirs(r, siblings)) > 0
 }
 
-// downUntested reports whether a link with siblings has no verdict, though it has worked and its last word is down.
+// downUntested reports whether a link with siblings has no verdict, though its last word is down.
 // A review withholds it, or has only just found that it goes on from one that worked.
 func (s *series) downUntested(m *metric, o *binding) bool {
-	needed := o.sibling && o.onChange(m) && !s.Retired && s.Reach >= justReached
+	needed := o.sibling && o.onChange(m) && !s.Retired
 	return needed && m.role == linkState && m.failure(o.Source.Newest.Value) > 0
 }
 
-// replaces reports whether a state goes on as a sibling.
-func (d *Detector) replaces(sibling, r ref) bool {
+// heirs returns the siblings as which a state goes on.
+// The proof may be gone since this collector or its relay had it. What they found then stands, unless the two turn out to have run side by side.
+func (d *Detector) heirs(r ref, siblings []ref) []ref {
 	m, o := d.bound(r)
-	its := &m.bindings[sibling.slot]
-	if sibling == r || its.Source.Part != o.Source.Part {
-		return false
-	}
-	relaySaysSo := o.rare().held == heldReplaced && its.rare().held == heldCurrent
-	return relaySaysSo || d.sawRelabelling(r, its) || d.wasRelabelled(r, its)
-}
-
-// sawRelabelling reports whether another metric of a state's line has gone from its labels to a sibling's.
-func (d *Detector) sawRelabelling(r ref, sibling *binding) bool {
-	_, o := d.bound(r)
-	if sentSince := o.Source.Newest.Time > sibling.Source.Newest.Time+lastWord; sentSince {
-		return false
-	}
-	return slices.ContainsFunc(d.index[o.Line].refs, func(polled ref) bool {
-		_, witness := d.bound(polled)
-		return polled.metric != r.metric && witness.Source.Relabelled(o.Source.Rest, sibling.Source.Rest)
-	})
-}
-
-// wasRelabelled is sawRelabelling for a change that no series has had in one step. In each label in which the two states differ,
-// the polls with the first's value must have ended before those with the sibling's began. Had they run side by side, they would be two links.
-func (d *Detector) wasRelabelled(r ref, sibling *binding) bool {
-	m, o := d.bound(r)
-	from, to := o.Source.Rest, sibling.Source.Rest
-	if from == to || !o.onChange(m) || sibling.earliest() < o.Source.Newest.Time-lastWord {
-		return false
-	}
-	for name := range (from + "," + to).All() {
-		old, now := from.Get(name), to.Get(name)
-		if old == now {
+	var proven, possible []ref
+	var evidence *stream.Evidence
+	for _, other := range siblings {
+		its := &m.bindings[other.slot]
+		if other == r || !o.mayGoOnAs(its) {
 			continue
 		}
-		before, after := d.wasPolledWith(r, name, old), d.wasPolledWith(r, name, now)
-		ended := before != never && !d.polledWith(r, name, old)
-		followed := after.first > before.last && (after != never || d.polledWith(r, name, now))
-		if !ended || !followed || d.polledSideBySide(r, name, old, now) {
-			return false
+		if evidence == nil {
+			evidence = d.evidence(r)
+		}
+		relaySaysSo := o.rare().held == heldReplaced && its.rare().held == heldCurrent
+		switch relation := evidence.Relate(o.spell(), its.spell()); {
+		case relation == stream.Replaced:
+			proven = append(proven, other)
+		case relation != stream.Beside && (o.rare().Replaced || relaySaysSo):
+			possible = append(possible, other)
 		}
 	}
-	return true
+	if proven == nil {
+		return possible
+	}
+	return proven
+}
+
+func (o *binding) mayGoOnAs(its *binding) bool {
+	return its.Source.Part == o.Source.Part && o.Source.Newest.Time != 0 && stream.MayGoOn(o.spell(), its.spell(), its.rare().Replaced)
 }
 
 // mayBeReplaced reports whether a sibling that could be the successor of a state that was read back contradicts it.
@@ -178,6 +167,13 @@ func (d *Detector) mayBeReplaced(r, sibling ref) bool {
 	began, ended := its.earliest(), o.Source.Newest.Time
 	follows := began >= ended || began >= ended-lastWord && began > o.earliest()+lastWord
 	return sibling != r && its.Source.Part == o.Source.Part && follows && d.pollsOnlySibling(r, its) && d.contradicts(r, sibling)
+}
+
+// isBeingReplaced reports whether a sibling contradicts a state, and the next polls may show that it replaces it.
+func (d *Detector) isBeingReplaced(r, sibling ref) bool {
+	m, o := d.bound(r)
+	its := &m.bindings[sibling.slot]
+	return sibling != r && o.mayGoOnAs(its) && d.contradicts(r, sibling) && d.evidence(r).Relate(o.spell(), its.spell()) == stream.Changing
 }
 
 // earliest returns the time of a state's oldest known sample. One that is old when it comes begins in the window that is open then.
@@ -221,24 +217,28 @@ func (d *Detector) noteReadBack(r ref, first bool, freshness stream.Freshness) {
 	}
 }
 
-// staysReplaced is for when the polled metrics have gone on to yet other labels. The state is not revived until it is sent again, or they return to its own.
-func (d *Detector) staysReplaced(r ref, siblings []ref) bool {
+// doubtForerunners takes a state's first word. If that is down, a link that has been up for a while may have failed as its labels changed.
+// The review comes after this window's verdict, which must not take the new one for an unused port.
+func (d *Detector) doubtForerunners(r ref, first stream.Sample) {
 	m, o := d.bound(r)
-	return slices.ContainsFunc(siblings, func(other ref) bool {
-		its := &m.bindings[other.slot].Source
-		follows := other != r && its.Part == o.Source.Part && its.Newest.Time >= o.Source.Newest.Time
-		return follows && !slices.ContainsFunc(d.index[o.Line].refs, func(polled ref) bool {
-			theirs, witness := d.bound(polled)
-			return !theirs.config.OnChange && stream.SameChange(witness.Source.Rest, its.Rest, o.Source.Rest, its.Rest)
-		})
-	})
+	if !o.sibling || m.role != linkState || m.failure(first.Value) == 0 {
+		return
+	}
+	siblings, _ := d.siblings(int(o.Line), MetricID(r.metric))
+	for _, other := range siblings {
+		its := &m.bindings[other.slot]
+		isEarlier := its.Source.Newest.Time != 0 && its.Source.Newest.Time < first.Time-max(lastWord, d.buffer.length)
+		if its.Source.Part == o.Source.Part && isEarlier && its.onChange(m) && m.failure(its.Source.Newest.Value) == 0 && !its.rare().Replaced {
+			its.editRare().Rivalled = true
+		}
+	}
 }
 
 // rivalled reports whether the series under a link's declared labels have come one after another, and the last contradicts this one.
 // It may be another port, or this link after changes of labels that nothing else has had. So a last one that has only been down
 // may be unused or a fault, and one that is up while this one is down may be a backup or a repair.
 func (d *Detector) rivalled(r ref, siblings []ref) bool {
-	if slices.ContainsFunc(siblings, func(other ref) bool { return d.mayBeReplaced(r, other) }) {
+	if slices.ContainsFunc(siblings, func(other ref) bool { return d.mayBeReplaced(r, other) || d.isBeingReplaced(r, other) }) {
 		return true
 	}
 	m, o := d.bound(r)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/klauspost/compress/flate"
 
+	"github.com/quorvet/quorvet/internal/collector/stream"
 	"github.com/quorvet/quorvet/internal/model/anchor"
 )
 
@@ -25,10 +26,10 @@ import (
 // whole value, so batches keep a save from needing memory in proportion to the lines.
 // From version 7 on, the stream is deflated. From version 8 on, it has what a change of config needs: see learn_reconfigure.go.
 // Versions 9 and 10 only add fields, which start from zero. Version 10 may have waiting samples that are over MaxDelay old.
-// From version 11 on, series are in columns: see store_columns.go. Version 12 adds the lines' downtimes.
+// From version 11 on, series are in columns: see store_columns.go. Version 12 adds the lines' downtimes. Version 13 only adds fields.
 const (
 	saveMagic   = "QVBASE"
-	saveVersion = 12
+	saveVersion = 13
 	saveBatch   = 128
 )
 
@@ -48,6 +49,7 @@ type heading struct {
 	Relabelled map[[2]anchor.Key]bool
 	Marks      map[string][]mark
 	Downtimes  map[int]downtime
+	Histories  map[string][]stream.History
 
 	waiting []savedSamples // from the end of the stream
 }
@@ -100,6 +102,7 @@ func (d *Detector) save(w io.Writer, waiting bool) error {
 
 func (d *Detector) encode(encoder *gob.Encoder, waiting bool) error {
 	h := heading{Window: time.Duration(d.buffer.length), Lines: d.lines, Fields: savedFields(), Relabelled: d.relabelled, Marks: d.marks, Downtimes: d.savedDowntimes()}
+	h.Histories = d.savedHistories()
 	if waiting {
 		h.Paces = d.waitingPaces()
 	}
@@ -169,6 +172,7 @@ func (d *Detector) Load(data []byte) error {
 	}
 	maps.Copy(d.relabelled, h.Relabelled)
 	maps.Copy(d.marks, h.Marks)
+	d.histories = h.Histories
 	d.rearrange()
 	d.loadDowntimes(h.Downtimes)
 	d.restoreWaiting(h.waiting)
@@ -187,11 +191,11 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 	case crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]):
 		return h, nil, ErrDamaged
 	}
-	var stream io.Reader = bytes.NewReader(data[start:end])
+	var values io.Reader = bytes.NewReader(data[start:end])
 	if data[start-1] >= 7 {
-		stream = flate.NewReader(stream)
+		values = flate.NewReader(values)
 	}
-	decoder := gob.NewDecoder(stream)
+	decoder := gob.NewDecoder(values)
 	if err := decoder.Decode(&h); err != nil {
 		return h, nil, err
 	}

@@ -109,6 +109,7 @@ func (d *Detector) reviewSiblings(end int64) {
 	}
 	d.regroup(func(m *metric, s *series, o *binding) int {
 		if expired(m, s, o) {
+			d.noteSource(m, o)
 			return -1
 		}
 		return int(o.Line)

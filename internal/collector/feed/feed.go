@@ -31,6 +31,7 @@ type Sample struct {
 	// Offset is that of its record, in a stream.
 	Offset int64
 	// Follows is set for the last state that is read back of a series, if an earlier record has a later time. It is that time, in Unix nanoseconds.
+	// A bygone sample may stand for a whole spell of its series. Follows is then the time of the first.
 	Follows int64
 }
 

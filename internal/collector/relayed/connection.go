@@ -87,7 +87,7 @@ func (s *Subscriber) read(ctx context.Context, sub *subscription, in *intake) er
 	context.AfterFunc(ctx, func() { socket.Close() })
 	conn := tls.Client(socket, s.Credentials.ToRelayTLS(Protocol, relays.Identity(sub.Name).Name, sub.Key))
 	_ = conn.SetReadDeadline(time.Now().Add(silentFor))
-	if _, err := conn.Write(Subscription{sub.StreamID, in.after, ListsLines}.Frame()); err != nil {
+	if _, err := conn.Write(Subscription{sub.StreamID, in.after, TellsSpells}.Frame()); err != nil {
 		return err
 	}
 	go s.ping(ctx, conn)

@@ -109,6 +109,8 @@ func (in *intake) frame(ctx context.Context, kind wire.Kind, body []byte) error 
 		return fmt.Errorf("a frame of kind %d after the held values", kind)
 	case kind == KindHeld, kind == KindReplaced:
 		return in.hold(body, kind == KindReplaced)
+	case kind == KindSpells:
+		return in.tellOfSpells(body)
 	case kind == KindLines:
 		return in.list(body)
 	case kind == KindHeldEnd:

@@ -32,10 +32,11 @@ type opening struct {
 	reconfigured bool
 	// listed has the lines that the relay takes the stream to have. It is nil for a relay of 0.7.0, which does not say.
 	listed, crowded map[string]bool
-	// states has the series that may be sent only on change.
+	// states has the series that may be sent only on change, and stated their lines.
 	states map[*known]*heldState
-	// polls has the time of the newest sample of each other series, where the host has not had that.
-	polls    map[*known]int64
+	stated map[string]bool
+	// polls has the newest sample of each other series, where the host has not had that.
+	polls    map[*known]feed.Sample
 	onChange map[seriesName]bool
 }
 
@@ -76,8 +77,8 @@ type Recalled struct {
 
 func newOpening(after uint64, reconfigured bool) *opening {
 	return &opening{
-		after: after, reconfigured: reconfigured,
-		crowded: map[string]bool{}, states: map[*known]*heldState{}, polls: map[*known]int64{}, onChange: map[seriesName]bool{},
+		after: after, reconfigured: reconfigured, stated: map[string]bool{},
+		crowded: map[string]bool{}, states: map[*known]*heldState{}, polls: map[*known]feed.Sample{}, onChange: map[seriesName]bool{},
 	}
 }
 
@@ -103,14 +104,15 @@ func (in *intake) hold(chunk []byte, replaced bool) error {
 			return
 		}
 		if !series.held && in.isState(series) {
-			o.states[series] = &heldState{known: series}
+			o.states[series], o.stated[series.Line] = &heldState{known: series}, true
 		}
 		in.last, series.held = series, true
 		if state := o.states[series]; state != nil {
 			state.replaced = replaced
 			state.add(e)
-		} else if e.At > max(series.had.at, o.polls[series]) {
-			o.polls[series] = e.At
+		} else if at := time.Unix(0, e.At); e.At > series.had.at && at.After(o.polls[series].Time) {
+			word := strings.Clone(e.Word[:min(len(e.Word), longestWord)])
+			o.polls[series] = feed.Sample{Series: &series.Series, Time: at, Value: e.Value, Word: word, Freshness: stream.ReadBack}
 		}
 	})
 }
@@ -141,6 +143,24 @@ func (in *intake) list(body []byte) error {
 		return ErrMalformed
 	}
 	return nil
+}
+
+// tellOfSpells takes a KindSpells.
+func (in *intake) tellOfSpells(chunk []byte) error {
+	first, entries := int64(0), 0
+	err := ReadChunk(chunk, func(e *Entry) {
+		entries++
+		if entries%2 == 1 {
+			first = e.At
+		} else if series := in.find(e); series != nil && in.opening.stated[series.Line] {
+			in.batch = append(in.batch, feed.Sample{Series: &series.Series, Time: time.Unix(0, e.At), Freshness: stream.Bygone, Follows: first})
+		}
+		if len(in.batch) >= batchSize {
+			in.deliver()
+		}
+	})
+	in.deliver()
+	return err
 }
 
 // wantsQueued reports whether a sample from before the connection is to be tested. An earlier run may have had it already.
@@ -216,11 +236,11 @@ func (s *heldState) compare(other *heldState) int {
 	return cmp.Or(cmp.Compare(s.last.at, other.last.at), cmp.Compare(s.number, other.number))
 }
 
-// tellOfPolls says when each series was last polled, if the queue no longer had that poll. The verdict from before must not stand.
+// tellOfPolls gives each series' last poll, if the queue no longer had that. The verdict from before must not stand.
 func (in *intake) tellOfPolls() {
-	for series, at := range in.opening.polls {
-		if at > series.had.at {
-			in.batch = append(in.batch, feed.Sample{Series: &series.Series, Time: time.Unix(0, at), Freshness: stream.ReadBack})
+	for series, poll := range in.opening.polls {
+		if poll.Time.UnixNano() > series.had.at {
+			in.batch = append(in.batch, poll)
 		}
 		if len(in.batch) >= batchSize {
 			in.deliver()

@@ -5,6 +5,7 @@
 //	KindHeld...      every series of the stream, with the last values that the relay holds
 //	KindLines...     the lines that the relay takes the stream to have
 //	KindReplaced...  the series that seem to go on under other labels
+//	KindSpells...    when the series of some lines were sent, so that the collector can tell that itself
 //	KindSamples...   what the relay's queue has between the collector's place and the time of those values, whichever is first
 //	KindHeldEnd
 //	KindSamples...   all that comes later
@@ -41,10 +42,12 @@ const (
 	KindLines wire.Kind = 106
 	// KindReplaced is like KindHeld.
 	KindReplaced wire.Kind = 107
+	// KindSpells has a chunk with two entries for each spell of a series: the times of its first sample and its last.
+	KindSpells wire.Kind = 108
 )
 
-// ListsLines is the version of a Subscription from which it gets KindLines and KindReplaced.
-const ListsLines = 1
+// ListsLines is the version of a Subscription from which it gets KindLines and KindReplaced, and TellsSpells that from which it gets KindSpells.
+const ListsLines, TellsSpells = 1, 2
 
 const (
 	// FullChunk is the size at which a chunk is ended.

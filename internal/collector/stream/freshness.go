@@ -8,5 +8,5 @@ const (
 	Fresh    Freshness = iota
 	Stale              // it has only now come, and was held up on its way
 	ReadBack           // it is from a part of its stream that the reader has left behind
-	Bygone             // it is a poll from before the reader began, and shows only which labels its line had then
+	Bygone             // it is from before the reader began, and shows only which labels its metric had then
 )

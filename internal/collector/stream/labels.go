@@ -96,16 +96,6 @@ func (ls Labels) Pass(only map[string]string) bool {
 	return true
 }
 
-// SameChange reports whether each label in which from differs from to has changed just so from former to present. There must be one.
-func SameChange(former, present, from, to Labels) bool {
-	for name := range (from + "," + to).All() {
-		if old, now := from.Get(name), to.Get(name); old != now && (former.Get(name) != old || present.Get(name) != now) {
-			return false
-		}
-	}
-	return from != to
-}
-
 // Telling returns the names of a few labels that tell all the sets apart. It depends only on the sets, and not on their order.
 // Fewer are likelier to be the same on every collector, and to stay so: an instance is often the address of the poller or the line.
 func Telling(sets []Labels) (telling []string) {

@@ -1,6 +1,9 @@
 package stream
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A Sample is a reading at a time, in Unix nanoseconds.
 type Sample struct {
@@ -20,11 +23,14 @@ type Sum struct {
 type Source struct {
 	*Identity // shared, so never changed
 	Newest    Sample
+	// Since is the time of the first sample of its present spell. It is paused while the next sample will begin one.
+	Since int64
 	// Former is the stream that it took over from under other labels. If that comes back, the series is its own.
 	Former *Identity
 
 	step    int64 // the time between its polls
-	resumed int64 // the time of the last sample before which it had left a poll out
+	left    int64 // the time of the last sample after which it left a poll out
+	resumed int64 // that of the next
 	doubled int64 // the time of the last poll that had two samples
 	slope   float64
 }
@@ -35,6 +41,9 @@ func (src *Source) Slope() float64 { return src.slope }
 // Note takes the source's newest sample.
 func (src *Source) Note(s Sample) {
 	last := src.Newest
+	if last.Time == 0 || src.Since == paused && s.Time > last.Time {
+		src.Since = s.Time
+	}
 	if src.Newest = s; last.Time == 0 {
 		return
 	}
@@ -46,7 +55,7 @@ func (src *Source) Note(s Sample) {
 		return
 	}
 	if src.slope = (s.Value - last.Value) * 1e9 / float64(gap); src.step > 0 && gap > src.step+src.step/2 {
-		src.resumed, gap = s.Time, src.step+src.step/8
+		src.left, src.resumed, gap = last.Time, s.Time, src.step+src.step/8
 	}
 	src.step = gap
 }
@@ -64,9 +73,27 @@ func (src *Source) TakesTurns(r *Rival, s Sample) bool {
 	return r.turn > 0
 }
 
-// Relabelled reports whether the source took over from a stream whose labels differed from its own just as one set does from another.
-func (src *Source) Relabelled(from, to Labels) bool {
-	return src.Former != nil && SameChange(src.Former.Rest, src.Rest, from, to)
+const paused = math.MaxInt64
+
+// Spell returns the source's present one.
+func (src *Source) Spell() Spell {
+	return Spell{Part: src.Part, Rest: src.Rest, First: min(src.Since, src.Newest.Time), Last: src.Newest.Time, Step: src.step}
+}
+
+// Yield takes the time of a poll under other labels. If the source was silent then, it ends a spell before that, and returns it.
+func (src *Source) Yield(at int64) (ended Spell, yields bool) {
+	ended = src.Spell()
+	switch {
+	case src.Since == paused:
+		return ended, false
+	case at > src.Newest.Time:
+		src.Since = paused
+	case src.Since <= src.left && src.left < at && at < src.resumed:
+		ended.Last, src.Since = src.left, src.resumed
+	default:
+		return ended, false
+	}
+	return ended, true
 }
 
 // A Rival is what another stream with the same declared labels has sent since the source was last heard.

@@ -1,0 +1,103 @@
+package stream
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A Spell is a time in which a metric of a line came under one set of labels.
+type Spell struct {
+	Part, Rest Labels
+	// First and Last are the times of samples, and Step is the time between two of them, or 0.
+	First, Last, Step int64
+}
+
+// value looks among the declared labels too, since one metric's profile may name a label that another's does not.
+func (s *Spell) value(name string) string { return cmp.Or(s.Rest.Get(name), s.Part.Get(name)) }
+
+func (s *Spell) sameLabels(other *Spell) bool { return s.Rest == other.Rest && s.Part == other.Part }
+
+// fills reports whether a spell has had two polls, and lies wholly between two times. One poll may be of a slower link beside the others.
+func (s *Spell) fills(from, to int64) bool { return from < s.First && s.First < s.Last && s.Last < to }
+
+func (s *Spell) join(other *Spell) {
+	if other.Last > s.Last {
+		if twoPolls := s.First == s.Last && other.First == other.Last; twoPolls {
+			s.Step = other.Last - s.Last
+		}
+		s.Last, s.Step = other.Last, cmp.Or(other.Step, min(s.Step, other.Last-s.Last))
+	}
+	s.First = min(s.First, other.First)
+}
+
+// A History has the spells of one metric of a line. Exported fields are saved.
+type History struct {
+	Metric string
+	Spells []Spell
+	// Forgotten is the end of the last spell that had to go. Whatever ended by then may have had another beside it.
+	Forgotten int64
+}
+
+// A history keeps fewSpells however old they are, and up to mostSpells for spellsKeptFor.
+const (
+	fewSpells, mostSpells = 4, 512
+	spellsKeptFor         = int64(24 * time.Hour)
+)
+
+// Add takes a spell, which may be of one poll. It goes on from the last with its labels, unless others had their turn in between.
+func (h *History) Add(s Spell) {
+	var before *Spell
+	for i := range h.Spells {
+		own := &h.Spells[i]
+		if own.sameLabels(&s) && own.First <= s.First && (before == nil || own.First > before.First) {
+			before = own
+		}
+	}
+	if before != nil && !h.hasTurn(before.Last, s.First) {
+		before.join(&s)
+		return
+	}
+	for len(h.Spells) >= fewSpells {
+		oldest := slices.MinFunc(h.Spells, func(a, b Spell) int { return cmp.Compare(a.Last, b.Last) })
+		if len(h.Spells) < mostSpells && oldest.Last > s.Last-spellsKeptFor {
+			break
+		}
+		h.Forgotten = max(h.Forgotten, oldest.Last)
+		h.Spells = slices.DeleteFunc(h.Spells, func(other Spell) bool { return other == oldest })
+	}
+	h.Spells = append(h.Spells, s)
+}
+
+// hasTurn reports whether some labels came and went between two times.
+func (h *History) hasTurn(from, to int64) bool {
+	return slices.ContainsFunc(h.Spells, func(s Spell) bool { return s.fills(from, to) })
+}
+
+// has reports whether any spell has a label with some value.
+func (h *History) has(name, value string) bool {
+	return slices.ContainsFunc(h.Spells, func(s Spell) bool { return s.value(name) == value })
+}
+
+// turns returns when a label had some value, in order, whatever the other labels were. A pause ends a turn only if another value filled it.
+func (h *History) turns(name, value string) []Spell {
+	var own, others []Spell
+	for _, s := range h.Spells {
+		if s.value(name) == value {
+			own = append(own, s)
+		} else {
+			others = append(others, s)
+		}
+	}
+	slices.SortFunc(own, func(a, b Spell) int { return cmp.Compare(a.First, b.First) })
+	turns := own[:1]
+	for _, s := range own[1:] {
+		last := &turns[len(turns)-1]
+		if slices.ContainsFunc(others, func(other Spell) bool { return other.fills(last.Last, s.First) }) {
+			turns = append(turns, s)
+		} else {
+			last.join(&s)
+		}
+	}
+	return turns
+}

@@ -1,0 +1,181 @@
+package relay
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+const (
+	onChangeConfig = "version: 1\nmetrics: {link_up: {on_change: true}}\n"
+	// A tale's changes all come before taleWindows.
+	taleWindows, forEver = 110, 1 << 20
+)
+
+// A tale is what one line's pollers send. Its job may be renamed, and renamed back.
+type tale struct {
+	renamed []int
+	jobs    []string
+	links   []link
+	// The line is faulty from one window until another.
+	cut, repaired int
+}
+
+// A link has a counter from one window until another, and a state that is sent in some.
+type link struct {
+	label       string
+	from, until int
+	words       map[int]int
+}
+
+func newTale(random *rand.Rand) *tale {
+	pick := func(choices ...int) int { return choices[random.IntN(len(choices))] }
+	t := &tale{jobs: []string{"a", "b", []string{"a", "c"}[random.IntN(2)], "b"}, cut: 30 + random.IntN(40), repaired: forEver}
+	for _, step := range random.Perm(9)[:pick(0, 1, 1, 2, 3)] {
+		t.renamed = append(t.renamed, 24+8*step)
+	}
+	resent := append([]int{24 + random.IntN(76), 24 + random.IntN(76)}[:pick(0, 0, 1, 2)], t.renamed...)
+	first := link{until: forEver, words: map[int]int{0: 1, t.cut: 0}}
+	resendsWhenDown := true
+	if random.IntN(3) == 0 {
+		t.repaired = pick(forEver, t.cut+2+random.IntN(30))
+		first.words[t.repaired] = 1
+	} else {
+		first.label, first.until, resendsWhenDown = ",uplink=fibre", pick(t.cut, t.cut, t.cut+8, forEver), random.IntN(2) == 0
+		second := link{label: ",uplink=lte", from: pick(0, 0, t.cut-20, t.cut-8, t.cut-2), until: forEver}
+		began := pick(second.from, second.from, t.cut-6, t.cut, t.cut+4, t.cut+16)
+		if random.IntN(5) == 0 { // Only the link that is in use has a counter.
+			second.from, first.until, began = t.cut, t.cut, pick(0, t.cut-6)
+		}
+		second.words = map[int]int{began: 1}
+		for _, at := range resent {
+			second.words[max(at, began)] = 1
+		}
+		t.links = append(t.links, second)
+	}
+	for _, at := range resent {
+		if !t.faulty(at) {
+			first.words[at] = 1
+		} else if resendsWhenDown {
+			first.words[at] = 0
+		}
+	}
+	t.links = append(t.links, first)
+	return t
+}
+
+func (t *tale) faulty(window int) bool { return t.cut <= window && window < t.repaired }
+
+func (t *tale) rows(line string, window int) (rows string) {
+	renames := 0
+	for _, at := range t.renamed {
+		if at <= window {
+			renames++
+		}
+	}
+	for _, l := range t.links {
+		tags, now := fmt.Sprintf("link,line=%s,job=%s%s", line, t.jobs[renames], l.label), time.Now().UnixNano()
+		if l.from <= window && window < l.until {
+			rows += fmt.Sprintf("%s in_errors=7i %d\n", tags, now)
+		}
+		if up, sent := l.words[window]; sent {
+			rows += fmt.Sprintf("%s up=%d %d\n", tags, up, now)
+		}
+	}
+	return rows
+}
+
+// restarted returns a judge that has loaded what another has saved.
+func (j *judge) restarted(config string) *judge {
+	var saved bytes.Buffer
+	must.Do(j.SaveLast(&saved))
+	next := newJudge(config)
+	must.Do(next.Load(saved.Bytes()))
+	next.Open(time.Now().UnixNano()/int64(twinWindow), 0)
+	return next
+}
+
+// upset restarts or replaces something, and says what.
+func (tw *twins) upset(random *rand.Rand) string {
+	switch random.IntN(4) {
+	case 0:
+		tw.edit(append(slices.Clone(tw.lines), fmt.Sprint("new", len(tw.lines))))
+		return "edit"
+	case 1:
+		tw.stopRelay()
+		tw.startRelay()
+		return "relay restarts"
+	case 2:
+		tw.stopMember()
+		tw.direct, tw.member = tw.direct.restarted(onChangeConfig), tw.member.restarted(onChangeConfig)
+		mux := http.NewServeMux()
+		feed.Register(mux, feed.DefaultNaming(), tw.direct)
+		tw.toDirect = mux
+		tw.startMember()
+		return "collectors restart"
+	}
+	tw.stopMember()
+	tw.member = newJudge(onChangeConfig)
+	tw.startMember()
+	return "new member"
+}
+
+// QUORVET_SUCCESSION_SEEDS gives it others, as in 10-99.
+func TestNoChangeOfLabelsHidesADeadLinkOrOutlastsARepair(t *testing.T) {
+	var first, last uint64
+	must.Get(fmt.Sscanf(cmp.Or(os.Getenv("QUORVET_SUCCESSION_SEEDS"), "0-1"), "%d-%d", &first, &last))
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { playTales(t, rand.New(rand.NewPCG(seed, 77))) })
+		})
+	}
+}
+
+func playTales(t *testing.T, random *rand.Rand) {
+	const lines, windows, warmWindows = 60, taleWindows + 90, 22
+	var names, upsets []string
+	var tales []*tale
+	for i := range lines {
+		names, tales = append(names, fmt.Sprint("L", i)), append(tales, newTale(random))
+	}
+	tw := newTwins(t, onChangeConfig, names...)
+	stories := [2][lines]string{}
+	for window := range windows {
+		tw.at(time.Second)
+		if window > warmWindows && window < windows-30 && random.IntN(16) == 0 {
+			upsets = append(upsets, fmt.Sprint(window, ": ", tw.upset(random)))
+		}
+		tw.at(5 * time.Second)
+		var body strings.Builder
+		for i, tale := range tales {
+			body.WriteString(tale.rows(names[i], window))
+		}
+		tw.write(body.String())
+		direct, member := tw.close()
+		for i := range tales {
+			stories[0][i] += direct[i : i+1]
+			stories[1][i] += member[i : i+1]
+		}
+	}
+	for i, tale := range tales {
+		for route, name := range []string{"directly", "by the relay"} {
+			story := stories[route][i]
+			hidden := strings.Contains(story[tale.cut:min(tale.repaired, windows)], ".")
+			outlasts := tale.repaired < windows && !strings.HasSuffix(story, "...")
+			if hidden || outlasts || strings.Contains(story[:tale.cut], "A") {
+				t.Errorf("%s, %s reads\n%s\n%+v\nafter %q", name, names[i], story, *tale, upsets)
+			}
+		}
+	}
+}
