@@ -67,10 +67,12 @@ func TestTheFirstPageSaysWhyOrGoesWithout(t *testing.T) {
 		want                    string
 		within                  time.Duration
 	}{
-		"quick liars":       {20 * time.Millisecond, 0, dim, plain + " (" + dimText + ")", unhindered + 100*time.Millisecond},
-		"silent liars":      {0, time.Minute, dim, plain + " (" + dimText + ")", unhindered + 100*time.Millisecond},
-		"only liars say":    {0, 0, nil, plain, unhindered + 300*time.Millisecond},
-		"nobody can answer": {4 * time.Second, 4 * time.Second, dim, plain, unhindered + 300*time.Millisecond},
+		"quick liars":    {20 * time.Millisecond, 0, dim, plain + " (" + dimText + ")", unhindered + 100*time.Millisecond},
+		"silent liars":   {0, time.Minute, dim, plain + " (" + dimText + ")", unhindered + 100*time.Millisecond},
+		"only liars say": {0, 0, nil, plain, unhindered + 300*time.Millisecond},
+		// Until most have answered, the cause may be a power cut. That is awaited for 3 s, and the reason no longer.
+		"answers are slow":  {time.Second, time.Second, dim, plain + " (" + dimText + ")", unhindered + time.Second + 100*time.Millisecond},
+		"nobody can answer": {4 * time.Second, 4 * time.Second, dim, plain, unhindered + 3*time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, fiveFar, func(t *testing.T, c *simcluster.Cluster) {
