@@ -11,6 +11,23 @@ func TestStoriesThatOnceFailedPass(t *testing.T) {
 		"splitters; cut n0/p0/0-7; silence n0/p0 12; wait 1; norules",
 		"splitters; cut n0/p0/0-7; wait 1; spare n0/p0 30 42; cut n0/p0/16-31",
 		"splitters; cut n0/p0-1/10-13; wait 45; retire n0/p0/10-13; cut n0/p0; wait 35; cut n0/p0-1/8-15; putback n0/p0",
+		"cut n0/p0-2/0-7; silence n0/p0 60; silence n0/p0-1 12",
+		"spare n0/p0 90 42; cut n0/p0-1/16-23; wait 60",
+		"cut n0/p2/8-15; wait 22; cut n0/p1/16-23; outage 12 3",
+		"silence n0/p0 30; cut n0/p0-2/0-7; wait 45; repair n0/p2",
+		"hold 60; cut n0/p0-2/10-13; cut n4/p0-1/16-21",
+		"spare n0/p0 90 18; outage 1 3; cut n0/p0",
+		"dark n0/p0-1; repair n0/p1/16-23; wait 35; dark n0/p1",
+		"silence n0/p0 60; cut n0/p0; move n0/p0/12",
+		"cut n0/p0/0-7; wait 2; repair n0/p0; wait 4; splitters; failover",
+		"cut n0/p0-1/16-23; wait 1; ack; cut n0/p0/31; wait 11; hospitals",
+		"cut n0/p0/0-7; cut n0/p0/16-31; wait 1; repair n0/p0/16-31; move n0/p0/16-31",
+		"splitters; cut n0/p0/0-7; wait 1; dark n0/p0/8-15",
+		"spare n0/p0 30 42; cut n0/p2-3; dark n0/p0-1",
+		"cut n0/p0/16-31; wait 45; ack; cut n0/p0/8-15; wait 1; cut n0/p2/8-15",
+		"spare n0/p0 90 6; cut n0/p0-2/24-27; wait 2; repair n0/p0/24-27",
+		"silence n0/p0 30; cut n0/p0-1/8-15; wait 31; repair n0/p0",
+		"splitters; cut n0/p0/16-21; wait 1; cut n0/p0/8-15; wait 1; repair n0/p0/8-15",
 	} {
 		t.Run(text, func(t *testing.T) {
 			t.Parallel()

@@ -3,7 +3,6 @@ package pages
 import (
 	"flag"
 	"fmt"
-	"sync"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/lengthy"
@@ -67,7 +66,6 @@ func TestOneStory(t *testing.T) {
 
 // A finding is a random story that fails, as it is once shrunk.
 type finding struct {
-	seed    uint64
 	story   story
 	failure *failure
 }
@@ -78,7 +76,7 @@ func find(t *testing.T, seed uint64) *finding {
 	if first == nil {
 		return nil
 	}
-	found := &finding{seed, s, first}
+	found := &finding{s, first}
 	shrink(s, func(shorter story) bool {
 		f := try(t, shorter)
 		if f == nil || f.rule != first.rule {
@@ -93,30 +91,12 @@ func find(t *testing.T, seed uint64) *finding {
 func TestRandomStoriesKeepTheManualsPromises(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	var mu sync.Mutex
-	known := map[*cause][]*finding{}
-	t.Cleanup(func() {
-		for _, c := range those(causes, func(c *cause) bool { return known[c] != nil }) {
-			t.Logf("%d of %d stories meet a known issue: %s", len(known[c]), *stories, c.name)
-			for _, found := range known[c] {
-				t.Logf("  seed %d, %s: %v", found.seed, found.failure.rule, found.story)
-			}
-		}
-	})
 	for seed := *from; seed < *from+*stories; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			found := find(t, seed)
-			if found == nil {
-				return
+			if found := find(t, seed); found != nil {
+				t.Errorf("-story '%v'\n%v", found.story, found.failure)
 			}
-			c := causeOf(found.story, found.failure)
-			if c == nil {
-				t.Fatalf("-story '%v'\n%v", found.story, found.failure)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			known[c] = append(known[c], found)
 		})
 	}
 }

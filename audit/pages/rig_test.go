@@ -239,7 +239,7 @@ func (r *rig) do(a act, m *moment) {
 			}
 		}
 	case hospitals, schools, splitters, hold, norules:
-		r.Must(r.t, &state.SetPolicy{Text: m.policy.text()})
+		r.Must(r.t, &state.SetPolicy{Text: m.policy.text(), Mark: state.Mark{AtMS: stamp.At.UnixMilli()}})
 	case failover:
 		r.resign()
 		r.lead()

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. Freed lines are grouped with the others only by `rejoin`, in the one window in which their incident ceases to be silenced, and only if they alert in its set. A muted incident that is freed in part is not taken apart.
 
-**Still open.** A fix has not been tried. Offer freed lines in every window until they have been judged.
+**Fix.** [Every window groups the faults that stand](../judge-what-stands.md) and have no page, by their true onsets.
 
-**Test.** `TestKnownIssueACutStaysUnpagedWhileOneOfTwoSilencesLasts`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `cut n0/p0-2/0-7; silence n0/p0 60; silence n0/p0-1 12`. It replaces `TestKnownIssueACutStaysUnpagedWhileOneOfTwoSilencesLasts`.

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. `wholePortIsDark` also counts the port's lines that have paged already.
 
-**Still open.** A fix has not been tried. Count only the lines for which no page stands.
+**Fix.** A port that is wholly blind pages only if ten of its lines are in no page.
 
-**Test.** `TestKnownIssueAFewBlindLinesPageBesideTheirPlacesPage`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `dark n0/p0-1; repair n0/p1/16-23; wait 35; dark n0/p1`. It replaces `TestKnownIssueAFewBlindLinesPageBesideTheirPlacesPage`.

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. Lines are grouped by their window's inventory, and muted by the present one. By that, the silence does not hold the whole incident.
 
-**Still open.** A fix has not been tried. Use one inventory for both.
+**Fix.** An incident that opens under a silence is muted by the inventory of its window too. The moved line then gets its own ticket.
 
-**Test.** `TestKnownIssueALineThatIsMovedAsItFailsPagesForSilencedOnes`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `silence n0/p0 60; cut n0/p0; move n0/p0/12`. It replaces `TestKnownIssueALineThatIsMovedAsItFailsPagesForSilencedOnes`.

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. A new leader goes again through the windows since the last change, with the policy as it is now.
 
-**Still open.** A fix has not been tried. Save how far the tracker has come when the policy changes.
+**Fix.** The leader commits how far it has come as soon as the policy changes. One that fails within that commit can still leave those windows to be judged again.
 
-**Test.** `TestKnownIssueANewLeaderPagesByANewRuleForARepairedFault`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `cut n0/p0/0-7; wait 2; repair n0/p0; wait 4; splitters; failover`. It replaces `TestKnownIssueANewLeaderPagesByANewRuleForARepairedFault`.

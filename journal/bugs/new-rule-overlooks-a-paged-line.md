@@ -8,6 +8,6 @@
 
 **Cause,** from reading. `isOldNews` takes every line of a place's page to have been seen, even one that came after its last ring.
 
-**Still open.** A fix has not been tried. Count as seen only the lines that the page had when it rang or was acknowledged.
+**Fix.** For 80 s after a policy is set, rules count all lines that joined a place's page after it rang. An upgrade sets no policy, so it still wakes nobody.
 
-**Test.** `TestKnownIssueANewRuleOverlooksALineThatJoinedAnAcknowledgedPage`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `cut n0/p0-1/16-23; wait 1; ack; cut n0/p0/31; wait 11; hospitals`. It replaces `TestKnownIssueANewRuleOverlooksALineThatJoinedAnAcknowledgedPage`.

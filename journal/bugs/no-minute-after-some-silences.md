@@ -8,6 +8,6 @@
 
 **Cause,** from reading. The minute belongs to a muted incident, and not to a line. `rejoin` and `place` do not know of it.
 
-**Still open.** A fix has not been tried. Keep the minute for each line.
+**Fix.** The minute belongs to the line. It counts for nothing until then, and afterwards only if it is still down.
 
-**Test.** `TestKnownIssueSomeWorkPagesWithinTheMinuteAfterItsSilence`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `silence n0/p0 30; cut n0/p0-1/8-15; wait 31; repair n0/p0`. It replaces `TestKnownIssueSomeWorkPagesWithinTheMinuteAfterItsSilence`.

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. A page that takes a few lines moves its `Settles` on to that window, so they are no longer loose in the next.
 
-**Still open.** A fix has not been tried. Keep lines loose while they are young and no page has rung for them.
+**Fix.** A page stands for lines that join it later only if they are enough for a page. Fewer stay loose.
 
-**Test.** `TestKnownIssueLinesThatJoinAnOldPageDoNotCountForTheirNode`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `cut n0/p0/16-31; wait 45; ack; cut n0/p0/8-15; wait 1; cut n0/p2/8-15`. It replaces `TestKnownIssueLinesThatJoinAnOldPageDoNotCountForTheirNode`.

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. A fault that still stands gets the first live window as its onset. Its late alerts do not move that back.
 
-**Still open.** A fix has not been tried. Date a line's trouble by its late alerts.
+**Fix.** Late alerts move the onsets of a place's ticket back. [Every window groups the faults that stand](../judge-what-stands.md) and have no page, by their true onsets.
 
-**Test.** `TestKnownIssueAnOutageOfTheClusterSplitsANodesCut`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `cut n0/p2/8-15; wait 22; cut n0/p1/16-23; outage 12 3`. It replaces `TestKnownIssueAnOutageOfTheClusterSplitsANodesCut`.

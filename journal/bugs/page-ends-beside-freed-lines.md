@@ -8,6 +8,6 @@
 
 **Cause,** from reading. Freed lines join only incidents of under ten lines, so they keep a ticket of their own. The page's remnant is judged without them.
 
-**Still open.** A fix has not been tried.
+**Fix.** [Every window groups the faults that stand](../judge-what-stands.md) and have no page, by their true onsets. A page with under ten lines left stands for none of them there.
 
-**Test.** `TestKnownIssueAPageEndsThoughLinesThatWereSilencedMakeTenWithItsRest`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `silence n0/p0 30; cut n0/p0-2/0-7; wait 45; repair n0/p2`. It replaces `TestKnownIssueAPageEndsThoughLinesThatWereSilencedMakeTenWithItsRest`.

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. `follow` counts lines that are well and have yet to leave, and the place is not looked at again when they do.
 
-**Still open.** A fix has not been tried.
+**Fix.** An incident follows the lines that are still down.
 
-**Test.** `TestKnownIssueAPageNamesThePlaceToWhichItsRepairedLinesHaveMoved`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `cut n0/p0/0-7; cut n0/p0/16-31; wait 1; repair n0/p0/16-31; move n0/p0/16-31`. It replaces `TestKnownIssueAPageNamesThePlaceToWhichItsRepairedLinesHaveMoved`.

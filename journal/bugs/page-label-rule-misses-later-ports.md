@@ -12,4 +12,4 @@
 
 **Cost.** One more count for each place. It was not timed.
 
-**Still open.** Scattered faults with no rule can hide such a port too: `TestKnownIssueScatteredFaultsHideAFewLinesOfAPortFromALabelsRule`.
+**Since then,** a label's lines on one port count together if they fail within 5 minutes, whatever tickets they have. So scattered faults no longer hide them either: `TestScatteredFaultsHideNoLinesOfAPortFromALabelsRule`.

@@ -8,6 +8,6 @@
 
 **Cause.** Not traced. `place` takes lines that have alerted within a minute, but a whole port that is repaired so does not page.
 
-**Still open.** A fix has not been tried.
+**Fix.** A line whose cover has ended counts only if it has been down since. Its alerts of the last minute had counted.
 
-**Test.** `TestKnownIssueLinesThatWereRepairedInTheLastMinuteOfTheirUpToCount`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `spare n0/p0 90 6; cut n0/p0-2/24-27; wait 2; repair n0/p0/24-27`. It replaces `TestKnownIssueLinesThatWereRepairedInTheLastMinuteOfTheirUpToCount`.

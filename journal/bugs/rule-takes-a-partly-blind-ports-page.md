@@ -8,6 +8,6 @@
 
 **Cause,** from reading. A rule's lines are lent only to an incident of a fault that their place has, and only where `makeUpPage` is called. `sibling` and `rejoin` leave out rules' pages.
 
-**Still open.** A fix has not been tried. Count a rule's lines wherever a place's lines are counted.
+**Fix.** A rule's lines count for the ticket of their place, faulty or blind, and wherever standing faults are grouped.
 
-**Test.** `TestKnownIssueARuleTakesThePageOfAPortThatIsPartlyBlind`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `splitters; cut n0/p0/0-7; wait 1; dark n0/p0/8-15`. It replaces `TestKnownIssueARuleTakesThePageOfAPortThatIsPartlyBlind`.

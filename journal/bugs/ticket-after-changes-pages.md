@@ -8,6 +8,6 @@
 
 **Cause,** from reading. The 12 elsewhere make the others look like chance in their first window. Held lines are grouped again in the next, and lines that have got tickets are not, unless another line fails.
 
-**Still open.** A fix has not been tried. Group young lines again whenever the background has changed.
+**Fix.** [Every window groups the faults that stand](../judge-what-stands.md) and have no page, by their true onsets. Held lines and those with tickets count alike.
 
-**Test.** `TestKnownIssueTicketAfterChangesWhichSmallCutsPage`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `hold 60; cut n0/p0-2/10-13; cut n4/p0-1/16-21`. It replaces `TestKnownIssueTicketAfterChangesWhichSmallCutsPage`.

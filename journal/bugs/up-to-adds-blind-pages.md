@@ -8,6 +8,6 @@
 
 **Cause,** from reading. A blind incident waits for the fault's page only if both have the same place, and one port alone is not the node.
 
-**Still open.** A fix has not been tried.
+**Fix.** A blind port that began with its node's fault waits for that page, as a blind node does.
 
-**Test.** `TestKnownIssueAnUpToAddsPagesForTheBlindPortsOfACutNode`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `spare n0/p0 30 42; cut n0/p2-3; dark n0/p0-1`. It replaces `TestKnownIssueAnUpToAddsPagesForTheBlindPortsOfACutNode`.

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. The lines' onset is the first live window, so `unrecorded` takes the alerts before it for another fault.
 
-**Still open.** A fix has not been tried. Date a line's trouble by its late alerts.
+**Fix.** Late alerts move a covered line's onset back, so they are part of the fault that is still covered.
 
-**Test.** `TestKnownIssueAFaultUnderUpToThatBeganInAnOutagePagesTwice`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `spare n0/p0 90 18; outage 1 3; cut n0/p0`. It replaces `TestKnownIssueAFaultUnderUpToThatBeganInAnOutagePagesTwice`.

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. Covered lines count as if they had gone down when their cover ended, and the others are no longer young then. `rejoin` runs only for plain silences.
 
-**Still open.** A fix has not been tried. Group lines by their true onsets when a cover ends.
+**Fix.** A line whose cover ends gets its true onset in its ticket. [Every window groups the faults that stand](../judge-what-stands.md) and have no page, by their true onsets.
 
-**Test.** `TestKnownIssueACutThatIsPartlyUnderUpToNeverPages`.
+**Test.** `TestStoriesThatOnceFailedPass` plays `spare n0/p0 90 42; cut n0/p0-1/16-23; wait 60`. It replaces `TestKnownIssueACutThatIsPartlyUnderUpToNeverPages`.

@@ -15,6 +15,9 @@ import (
 func (p *pass) followLate(ctx context.Context, until int64) error {
 	for {
 		head, changed := p.Store.Watch()
+		if err := p.closePolicy(ctx); err != nil {
+			return err
+		}
 		next, err := p.followSilences(ctx)
 		if err != nil {
 			return err

@@ -1,10 +1,16 @@
 package incidents
 
-import "github.com/quorvet/quorvet/internal/model/incident"
+import (
+	"context"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+)
 
 // followPolicy gives the Tracker the rules that an operator has set.
 func (p *pass) followPolicy() {
-	text := p.Store.Head().Policy.Text
+	policy := p.Store.Head().Policy
+	text := policy.Text
 	if text == p.policy {
 		return
 	}
@@ -14,4 +20,13 @@ func (p *pass) followPolicy() {
 	}
 	p.policy = text
 	p.tracker.SetRules(rules)
+	p.tracker.DateRules(time.UnixMilli(policy.AtMS))
+}
+
+// closePolicy commits the windows that were judged by a policy that has since been replaced. A new leader would judge them again by the new one.
+func (p *pass) closePolicy(ctx context.Context) error {
+	if p.Store.Head().Policy.Text == p.policy || p.tracker.Last() <= p.committed {
+		return nil
+	}
+	return p.commit(ctx, p.lateSeq, nil)
 }

@@ -147,14 +147,22 @@ func (all *silences) groupOf(label facts.Label) byPlace {
 // namedLines yields the lines that a silence picks, from among those that it names or lists.
 func namedLines(s incident.Silence, names *topology.Inventory, labels lineLabels) func(yield func(uint32) bool) {
 	return func(yield func(uint32) bool) {
-		candidates := s.Listed.All
+		heirs := s.Listed.Heirs(names)
+		candidates := func(yield func(uint32) bool) {
+			for id := range s.Listed.All {
+				if !yield(id) {
+					return
+				}
+			}
+			slices.Values(heirs)(yield)
+		}
 		if s.Place.Line != "" {
 			id, known := names.Lookup(s.Place.Line)
 			if !known {
 				return
 			}
 			candidates = slices.Values(slices.DeleteFunc(slices.Clone(names.Namesakes(id)), func(id uint32) bool {
-				return s.Listed.Len() > 0 && !s.Listed.Has(id)
+				return s.Listed.Len() > 0 && !s.Listed.Has(id) && !slices.Contains(heirs, id)
 			}))
 		}
 		for id := range candidates {

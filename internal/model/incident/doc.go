@@ -10,6 +10,11 @@
 // collectors are learning them, for up to 30 more polls. Late alerts that are over a minute old are "found afterwards",
 // unless their lines are still undecided.
 //
+// # Faults that stand (standing.go, onsets.go, grace.go)
+//
+// Every window groups the lines that are down and have no page, by their onsets, wherever a node has ten that began within
+// 5 minutes, three or more to a port. A line alerts until something says otherwise: for up to a minute, if it is undecided.
+//
 // # Lines that fail slowly (slow.go)
 //
 // Lines that fail over 5 minutes apart look like modems that are switched off. Their place pages once ten are down,
@@ -33,7 +38,7 @@
 //
 //   - An acknowledged region pages again for ten lines of one port, or for 0.5% of all its lines.
 //   - A line that returns counts once its alert is clear, or has come in 4 of 6 windows.
-//   - Blind lines get no page of their own if they began with a fault of their place, and that has a quarter of all the lines.
+//   - Blind lines get no page of their own if they began with a fault of their place or their node, and that has a quarter of all the lines.
 //   - A port that grows to its node within a minute does not page again, unless it was acknowledged.
 //   - Scattered faults that become an outage page again if they were scattered for over a minute.
 //

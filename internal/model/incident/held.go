@@ -9,7 +9,7 @@ import (
 
 // A line may be down for a while before it gets an incident. Neither kind of wait hides or adds anything:
 //
-//   - Under a silence with an UpTo it is spared, and counts for nothing. Once that cover ends, it is as if it had just gone down.
+//   - Under a silence with an UpTo it is spared, and counts for nothing. Once that cover ends, it counts if it is still down.
 //   - Under the rules' TicketAfter only its ticket is held back. It counts wherever it would if it had that ticket.
 
 // holds is what waits in one window.
@@ -18,12 +18,13 @@ type holds struct {
 	soonDue    lineset.Set    // those of them whose cover ends within young windows
 	uncovered  lineset.Bitmap // their cover has ended within young windows
 	justDue    lineset.Set    // it has in this one
+	stillBlind lineset.Set    // they have no verdict, and it has within longestPause
 	unticketed lineset.Bitmap // they get no ticket of their own yet
 }
 
 // followOnsets notes when the lines that are down, and in no incident, went down. It then finds those that wait.
 func (t *Tracker) followOnsets() {
-	briefs := slices.DeleteFunc(slices.Clone(t.muting.briefs), func(s Silence) bool { return t.now.Sub(s.End()) > t.youngFor(s) })
+	briefs := slices.DeleteFunc(slices.Clone(t.muting.briefs), func(s Silence) bool { return t.now.Sub(s.End()) > s.UpTo+longestPause*t.schedule.Window })
 	t.holds = holds{}
 	adopts := t.spellsUnknown
 	t.spellsUnknown = false
@@ -37,20 +38,25 @@ func (t *Tracker) followOnsets() {
 	anew := t.downAnew(afterOff, briefs).Bitmap()
 	t.onsets.keep(func(at int) uint64 { return lasts(at) &^ anew.Word(at) }, ids)
 	t.heldBack.keep(func(at int) uint64 { return lasts(at) &^ h.off.now(at) }, ids)
-	longest := t.policy.TicketAfter
-	for _, s := range briefs {
-		longest = max(longest, s.UpTo)
-	}
 	t.beginOnsets(lineset.Select(ids, func(at int) uint64 { return t.troubled(at) &^ t.onsets.lines.Word(at) }))
 	if adopts {
 		t.adoptSpells(briefs)
 	}
-	t.noteOnsets(afterOff, t.windowsToKeep(longest))
+	t.noteOnsets(afterOff, t.windowsToKeep(t.longestWait()))
 	t.spared, t.uncovered, t.unticketed = lineset.NewBitmap(ids), lineset.NewBitmap(ids), lineset.NewBitmap(ids)
 	for _, c := range t.onsets.cohorts {
 		t.hold(c, briefs)
 	}
 	t.unspareCutPorts()
+}
+
+// longestWait returns for how long a line can be held or spared.
+func (t *Tracker) longestWait() time.Duration {
+	longest := t.policy.TicketAfter
+	for _, s := range t.muting.briefs {
+		longest = max(longest, s.UpTo)
+	}
+	return longest
 }
 
 // windowsToKeep returns for how long a spell matters, if it may be held for some time.
@@ -99,11 +105,13 @@ func (t *Tracker) unspareCutPorts() {
 	}
 }
 
-// youngFor returns for how long a line that goes down under a brief silence is young. That begins once it is no longer spared.
-func (t *Tracker) youngFor(s Silence) time.Duration { return s.UpTo + young*t.schedule.Window }
-
 // covers sorts the brief silences under which a spell began, by when they cease to spare it. Young windows count as brief.
-type covers struct{ forLong, briefly, justEnded, latelyEnded []Silence }
+type covers struct {
+	forLong, briefly, justEnded, latelyEnded []Silence
+	// ended has all that have within longestPause, and lastEnd is when the last of them did.
+	ended   []Silence
+	lastEnd time.Time
+}
 
 func (t *Tracker) coversOf(onset int64, briefs []Silence) (c covers) {
 	began, youth := t.schedule.End(onset), young*t.schedule.Window
@@ -113,18 +121,26 @@ func (t *Tracker) coversOf(onset int64, briefs []Silence) (c covers) {
 			end = s.Lifted.At
 		}
 		left := end.Sub(t.now)
-		if left <= -youth {
+		if left <= -longestPause*t.schedule.Window {
 			continue
 		}
-		switch _, inForce := s.at(began); {
-		case !inForce:
+		if _, inForce := s.at(began); !inForce {
+			continue
+		}
+		if left <= 0 {
+			c.ended = append(c.ended, s)
+		}
+		if left <= 0 && end.After(c.lastEnd) {
+			c.lastEnd = end
+		}
+		switch {
 		case left > youth:
 			c.forLong = append(c.forLong, s)
 		case left > 0:
 			c.briefly = append(c.briefly, s)
 		case left > -t.schedule.Window:
 			c.justEnded = append(c.justEnded, s)
-		default:
+		case left > -youth:
 			c.latelyEnded = append(c.latelyEnded, s)
 		}
 	}
@@ -147,7 +163,11 @@ func (t *Tracker) hold(c Cohort, briefs []Silence) {
 	long, soon := take(covers.forLong), take(covers.briefly)
 	just, lately := take(covers.justEnded), take(covers.latelyEnded)
 	t.spared.Include(long.Union(soon))
-	t.uncovered.Include(just.Union(lately))
+	if due := just.Union(lately); len(due) > 0 {
+		t.uncovered.Include(due)
+		t.spared.Include(due.In(t.wellSince(t.schedule.At(covers.lastEnd.Add(-time.Nanosecond)))))
+	}
+	t.stillBlind = t.stillBlind.Union(t.heldBy(covers.ended, c.Lines.In(t.history.dark).Without(long).Without(soon)))
 	t.soonDue, t.justDue = t.soonDue.Union(soon), t.justDue.Union(just)
 }
 

@@ -23,11 +23,12 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert, silences 
 		return t.placeLate()
 	}
 	faults, offLater := t.withoutOff(t.faultsAmong(alerts))
+	backdated := missed && t.backdateMissed(faults)
 	var changes []Change
 	if standing := faults.In(t.history.unsettled).Union(t.disownEarlier(faults)); len(standing) > 0 {
 		t.history.clear.Include(standing)
 		changes = t.placeLate()
-	} else if confirmed {
+	} else if confirmed || backdated {
 		changes = t.changes()
 	}
 	unrecorded := t.withoutPastPowerCuts(t.unrecorded(faults), silences)
@@ -40,6 +41,7 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert, silences 
 }
 
 func (t *Tracker) placeLate() []Change {
+	t.findGraced()
 	t.releaseSeen()
 	t.releaseMisfits()
 	t.awaitCauses()
@@ -49,6 +51,9 @@ func (t *Tracker) placeLate() []Change {
 	t.awaitLateNeighbours()
 	t.place(Fault)
 	t.pageByRules()
+	t.backdateUncovered()
+	t.backdate(func(at int) uint64 { return t.history.alerting.Word(at) & t.history.clear.Word(at) }, t.window, t.window)
+	t.placeStanding()
 	return t.changes()
 }
 

@@ -50,7 +50,7 @@ func (c *tracked) withLent(after int64) []Cohort {
 // lentNews counts the lent lines that would be part of an incident's News.
 func (c *tracked) lentNews() (lines int) {
 	for _, p := range c.lent {
-		if p.Onset > min(c.Settles, c.Paged+young-1) { // Settles moves on with each few lines that join.
+		if p.Onset > min(c.Settles, c.Paged+young-1) { // Settles moves on when its own lines are back.
 			lines += p.Lines.Without(c.ever).Len()
 		}
 	}
@@ -59,7 +59,7 @@ func (c *tracked) lentNews() (lines int) {
 
 // standsWithLent reports whether an incident is far from its end, once its lent lines are counted.
 func (t *Tracker) standsWithLent(c *tracked) bool {
-	lines := c.Lines + linesOfParts(c.lent).Len()
+	lines := c.Lines + c.borrowed()
 	return len(c.lent) > 0 && lines >= t.policy.PageLines && dominant(lines, c.Height)
 }
 
@@ -69,9 +69,11 @@ func (s side) countLent() {
 		return
 	}
 	var places []*tracked
+	blind := s
+	blind.kind = Blind
 	lent := map[site][]part{} // It has a key for each of those.
 	for _, c := range s.cases {
-		if s.admits(c) && !c.Scattered && c.Lines > 0 && (c.site.tier == tierPort || c.site.tier == tierNode) {
+		if (s.admits(c) || blind.admits(c)) && !c.Scattered && c.Lines > 0 && (c.site.tier == tierPort || c.site.tier == tierNode) {
 			places, lent[c.site] = append(places, c), nil
 		}
 	}
@@ -91,10 +93,15 @@ func (s side) countLent() {
 		}
 	}
 	for _, c := range places {
+		ruled := lent[c.site] // A port takes whatever fails on it, however much later.
 		if c.site.tier == tierNode {
-			s.makeUpPage(c, c.claim(lent[c.site]))
-		} else if c == s.find(c.site, func(o *tracked) bool { return s.admits(o) && o.Lines > 0 }) {
-			s.makeUpPage(c, lent[c.site]) // A port takes whatever fails on it, however much later.
+			ruled = c.claim(ruled)
+		}
+		switch {
+		case c.Kind == Blind:
+			s.lendToBlind(c, ruled)
+		case c.site.tier == tierNode, c == s.find(c.site, func(o *tracked) bool { return s.admits(o) && o.Lines > 0 }):
+			c.lend(ruled...)
 		}
 	}
 }
@@ -102,7 +109,7 @@ func (s side) countLent() {
 // claim returns those of some lines in its place that an incident has had, or that failed as it opened.
 func (c *tracked) claim(parts []part) (own []part) {
 	for _, p := range parts {
-		if p.Onset <= c.Window-young || p.Onset >= c.Window+young {
+		if p.Onset <= min(c.Window, c.cohorts[0].Onset)-young || p.Onset >= c.Window+young {
 			p.Lines = p.Lines.In(c.ever.Word)
 		}
 		if !p.empty() {
@@ -124,34 +131,18 @@ func (t wiring) byTier(least tier, lines lineset.Set) map[site]lineset.Set {
 	return sorted
 }
 
-// makeUpPage counts some lines of rules' pages for a place. Its warning takes them, if it needs them to page.
-// A surge of scattered faults is no place, and takes none: their rules would take them straight back, for new pages.
-func (t *Tracker) makeUpPage(c *tracked, ruled []part) {
-	if c.pagedForPlace() {
-		c.lend(ruled...)
-	}
-	if c.Severity == Critical || c.Scattered || len(ruled) == 0 {
-		return
-	}
-	ruled = slices.DeleteFunc(slices.Clone(ruled), func(p part) bool {
-		wouldFallSilent := c.muted.By != 0 && p.from.muted.By == 0
-		return wouldFallSilent || !p.from.holds(p.Cohort)
-	})
-	enough := func(lines int) bool {
-		return lines >= t.policy.PageLines || t.pagesWithSibling(c, lines)
-	}
-	if enough(c.Lines) || !enough(c.Lines+linesOfParts(ruled).Len()) {
-		return
-	}
-	t.move(c, ruled...)
-	for _, p := range ruled {
-		if p.from.Lines == 0 {
-			t.merge(p.from, c)
+// lendToBlind counts the lines of rules' pages for the blind ticket of their place, if they would have had a ticket there too.
+func (s side) lendToBlind(c *tracked, ruled []part) {
+	first := c.cohorts[0].Lines.First()
+	for _, at := range []site{c.site, s.topology.from(tierNode, first)} {
+		if s.find(at, func(o *tracked) bool { return s.admits(o) && o.Lines > 0 && !o.Scattered }) != nil {
+			return // They count for that.
 		}
+	}
+	if c.Severity != Critical && linesOfParts(ruled).Len() >= 3 {
+		c.lend(ruled...)
 	}
 }
 
-// holds reports whether an incident still has all of some lines. A port and its node may both want them.
-func (c *tracked) holds(some Cohort) bool {
-	return slices.ContainsFunc(c.cohorts, func(own Cohort) bool { return own.Onset == some.Onset && len(some.Lines.Without(own.Lines)) == 0 })
-}
+// borrowed counts the lines that are lent to an incident.
+func (c *tracked) borrowed() int { return linesOfParts(c.lent).Len() }

@@ -116,3 +116,21 @@ func TestALineThatStillWaitsIsNotFoundAfterwards(t *testing.T) {
 		}
 	}
 }
+
+func TestARulesPageGoesOnThoughItsPortNeedsItsLines(t *testing.T) {
+	s := withHospitals(t, byHospital, 0)
+	s.play(2, seen{clear: span(0, 1)})
+	s.play(100, seen{clear: span(0, 10)})
+	s.expectPages(2, "line line-0 1 tier=hospital", "port region-0/node-0/port-0 9")
+	s.play(40, seen{clear: span(0, 1)})
+	s.expectPages(2, "line line-0 1 tier=hospital")
+}
+
+func TestScatteredFaultsHideNoLinesOfAPortFromALabelsRule(t *testing.T) {
+	s := newScene(t, 100*node)
+	s.label("page: [{label: tier=vip, lines: 3}]", map[string][]uint32{"tier=vip": span(0, 3)})
+	others := every(2*node, node, 40)
+	s.play(2, seen{clear: others})
+	s.play(60, seen{clear: slices.Concat(span(0, 3), others)})
+	s.expectPages(1, "port region-0/node-0/port-0 3 tier=vip")
+}

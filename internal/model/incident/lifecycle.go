@@ -198,7 +198,7 @@ func (t *Tracker) page(c *tracked, news int) {
 		c.Settles = min(c.Settles, t.window-1)
 	case c.whole && c.Scattered: // It lasts as long as the rate stays high.
 		c.Settles = max(c.Settles, t.window+recent)
-	case c.whole: // Its own lines are back. The page that it has already sent stands for those.
+	case c.ample: // Its own lines are back. The page that it has already sent stands for those.
 		c.Settles = max(c.Settles, t.window)
 	}
 }
@@ -206,7 +206,10 @@ func (t *Tracker) page(c *tracked, news int) {
 // pagesBySize reports whether an incident has enough lines to page. One cut can make some lines of a place alert, and
 // leave others without data. The two incidents then count together, and the blind one waits while the fault pages for both.
 func (t *Tracker) pagesBySize(c *tracked) bool {
-	other := t.sibling(c)
+	lines := c.Lines
+	if t.graced != nil {
+		lines -= c.count(t.graced.Word)
+	}
 	switch {
 	case c.Kind == Power:
 		return c.Cause == wire.HungUp
@@ -216,20 +219,33 @@ func (t *Tracker) pagesBySize(c *tracked) bool {
 		return true
 	case c.Scattered:
 		return c.whole && c.Lines >= t.policy.PageLines
-	case other == nil || c.Lines == 0:
-	case t.pagesWithSibling(c, c.Lines):
+	case lines == 0:
+		return false
+	case t.pagesWithSibling(c, lines):
 		return true
-	case t.waitsFor(c, other):
+	case c.Kind == Blind && t.waitsForFault(c):
 		return false
 	}
-	return c.Lines >= t.policy.PageLines || t.wholePortIsDark(c)
+	return lines+c.borrowed() >= t.policy.PageLines || t.wholePortIsDark(c)
+}
+
+// waitsForFault reports whether the page of a blind ticket's place, or of its node, stands for it.
+func (t *Tracker) waitsForFault(blind *tracked) bool {
+	if fault := t.sibling(blind); fault != nil && t.waitsFor(blind, fault) {
+		return true
+	}
+	node := t.topology.from(tierNode, blind.cohorts[0].Lines.First())
+	return blind.site.tier == tierPort && node.tier == tierNode && t.find(node, func(c *tracked) bool {
+		standing := c.Kind == Fault && c.pagedForPlace() && c.Lines > 0 && c.silenced == blind.silenced
+		return standing && t.waitsFor(blind, c)
+	}) != nil
 }
 
 // pagesWithSibling reports whether so many lines of a fault, and the few blind ones of its place, are together enough to page.
 func (t *Tracker) pagesWithSibling(c *tracked, lines int) bool {
 	blind := t.sibling(c)
 	return c.Kind == Fault && blind != nil && blind.Severity != Critical && blind.Lines < t.policy.PageLines &&
-		lines+blind.count(t.history.dark) >= t.policy.PageLines
+		lines+c.borrowed()+blind.count(t.history.dark) >= t.policy.PageLines
 }
 
 // sibling returns the incident that has the other kind of trouble in the same place, or nil.
@@ -246,17 +262,40 @@ func (t *Tracker) sibling(c *tracked) *tracked {
 // wholePortIsDark reports whether a young blind incident's port has no verdict left, and is large enough to page.
 // Its other lines may be in older warnings, or have been left over from a wider incident.
 func (t *Tracker) wholePortIsDark(c *tracked) bool {
+	return t.window-c.Since <= young && t.portIsDark(c) && t.darkPorts[c.site].unpaged >= t.policy.PageLines
+}
+
+// portIsDark reports whether an incident is a blind one, of a port that has no verdict left.
+func (t *Tracker) portIsDark(c *tracked) bool {
 	size := t.topology.size(c.site)
-	if c.Kind != Blind || c.site.tier != tierPort || c.Lines == 0 || size < t.policy.PageLines || t.window-c.Since > young {
+	if c.Kind != Blind || c.site.tier != tierPort || size < t.policy.PageLines {
 		return false
 	}
 	if t.darkPorts == nil {
-		t.darkPorts = map[site]int{}
-		for line := range lineset.Select(t.topology.Len(), t.history.dark).In(t.active.Word).All() {
-			t.darkPorts[t.topology.holding(line)]++
+		t.darkPorts = t.countDarkPorts()
+	}
+	return t.darkPorts[c.site].lines == size
+}
+
+// darkPort counts a port's blind lines, and those of them for which no page stands.
+type darkPort struct{ lines, unpaged int }
+
+func (t *Tracker) countDarkPorts() map[site]darkPort {
+	paged, ports := lineset.NewBitmap(t.topology.Len()), map[site]darkPort{}
+	for _, c := range t.cases {
+		if c.pagedForPlace() && !t.spent(c) {
+			paged.Include(LinesOf(c.cohorts))
 		}
 	}
-	return t.darkPorts[c.site] == size
+	for line := range lineset.Select(t.topology.Len(), t.history.dark).In(t.active.Word).All() {
+		port := ports[t.topology.holding(line)]
+		port.lines++
+		if !paged.Has(line) {
+			port.unpaged++
+		}
+		ports[t.topology.holding(line)] = port
+	}
+	return ports
 }
 
 // unseenLimit returns how many new lines end an acknowledgement.

@@ -30,6 +30,7 @@ type pending struct {
 	widened   bool                  // its page stands for a wider place from now on
 	moved     bool                  // its scope has changed
 	whole     bool                  // its place was found to have one cause
+	ample     bool                  // with enough lines for a page
 	paused    bool                  // its lines were found to be blind because they work again
 	again     bool                  // its trouble has another cause, or has shown for the first time since a restore or a long outage
 	learnt    bool                  // its Causes have grown

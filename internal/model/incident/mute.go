@@ -110,6 +110,9 @@ func (t *Tracker) muteOpened(c *tracked) {
 	if muted.By == 0 {
 		muted = t.cover(c, t.inForceAtSource())
 	}
+	if muted.By == 0 && t.muting.inventory != nil && t.muting.inventory != t.topology.Inventory { // Some lines have been moved since.
+		muted = t.inForceAtSource().Cover(LinesOf(c.cohorts), t.topology.Inventory, t.labels)
+	}
 	t.mark(c, muted)
 }
 
@@ -123,7 +126,14 @@ func (t *Tracker) inForceAtSource() *SilenceIndex {
 
 // awaitsRelease reports whether an incident is muted, and has lines that no silence in force holds.
 func (t *Tracker) awaitsRelease(c *tracked) bool {
-	return c.muted.By != 0 && c.Lines > 0 && t.muting.inventory != nil && t.cover(c, t.muting.inForce).By == 0
+	unheard := c.muted.By != 0 && c.Lines > 0 && t.muting.inventory != nil
+	return unheard && !t.ticketIsHeld(c) && t.cover(c, t.muting.inForce).By == 0
+}
+
+// ticketIsHeld reports whether an incident is of a single line that has not been down for TicketAfter. Work has left it so.
+func (t *Tracker) ticketIsHeld(c *tracked) bool {
+	single := c.site.tier == tierLine && c.Lines == 1 && !c.Ruled && c.Severity != Critical
+	return single && t.now.Sub(t.schedule.End(c.cohorts[0].Onset)) < t.policy.TicketAfter
 }
 
 // isFinishedWork reports whether an incident would have paged but for its silence, and has had all its lines repaired.
@@ -162,6 +172,9 @@ func (t *Tracker) reviewMutes() {
 			s.rehouse(c, clusters, rest)
 			for _, opened := range t.cases[known:] {
 				t.muteOpened(opened)
+				if t.ticketIsHeld(opened) {
+					t.mark(opened, c.muted)
+				}
 			}
 		}
 	}
@@ -227,7 +240,10 @@ func (t *Tracker) callsFor(c *tracked, down lineset.Set) bool {
 	if c.Ruled { // Its rule may have been removed meanwhile.
 		return down.Len() >= t.policy.PageLines || t.wouldPageAgain(c, down)
 	}
-	return down.Len() >= min(t.policy.PageLines, max(c.Height, c.Lines)) || t.pagesWithSibling(c, down.Len())
+	if down.Len() >= max(c.Height, c.Lines) && (c.Kind == Power || t.portIsDark(c)) { // Those can page with fewer lines.
+		return true
+	}
+	return down.Len()+c.borrowed() >= t.policy.PageLines || t.pagesWithSibling(c, down.Len())
 }
 
 // alertedSince gives the lines that have alerted in a recent window, from one on.
@@ -277,7 +293,7 @@ func (t *Tracker) excuses(parts []part) (excuses []excuse) {
 	if len(parts) == 0 {
 		return nil
 	}
-	oldest, wait := t.schedule.End(parts[0].Onset-1), min(recent, int64((grace+t.schedule.Window-1)/t.schedule.Window))
+	oldest, wait := t.schedule.End(parts[0].Onset-1), t.graceWindows()
 	if t.muting.byEnd == nil {
 		t.muting.byEnd = lastToEnd(t.muting.begun)
 	}

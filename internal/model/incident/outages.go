@@ -26,7 +26,7 @@ func (t *Tracker) struck(c *tracked) int64 {
 }
 
 func (t *Tracker) struckBySize(c *tracked) int64 {
-	if c.Lines+linesOfParts(c.lent).Len() < t.policy.PageLines || c.Kind == Degraded {
+	if c.Lines+c.borrowed() < t.policy.PageLines || c.Kind == Degraded {
 		return c.Struck
 	}
 	missing, firmIn, steadyIn := t.outageLines(c), map[site]int{}, map[site]int{}

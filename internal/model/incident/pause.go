@@ -55,6 +55,31 @@ func (t *Tracker) mayHavePaused(c *tracked) lineset.Set {
 	return dark.In(func(at int) uint64 { return h.alerts.any(at, recent+1) })
 }
 
+// sparePaused prolongs the cover of the lines that are blind only because they failed more than once under a brief silence.
+// Each port goes by a few of its lines, and the ports that there is no time to ask about by most of the others.
+func (t *Tracker) sparePaused(paused func(lineset.Set) lineset.Set) {
+	if paused == nil || len(t.stillBlind) == 0 {
+		return
+	}
+	const each, ports = 3, 80
+	byPort, samples, asked := t.topology.byHolder(t.stillBlind), map[site]lineset.Set{}, lineset.Set(nil)
+	for line := range sampleOf(t.stillBlind, ports).All() {
+		port := t.topology.holding(line)
+		samples[port] = sampleOf(byPort[port], each)
+		asked = asked.Union(samples[port])
+	}
+	found := paused(asked)
+	for port, lines := range byPort {
+		sample, wasAsked := samples[port]
+		if !wasAsked {
+			sample = asked
+		}
+		if 2*sample.CountIn(found.Word) > sample.Len() {
+			t.spared.Include(lines)
+		}
+	}
+}
+
 // resumePaused gives a new onset to the lines that fail again, after such a pause has lasted for recent windows.
 func (t *Tracker) resumePaused() {
 	back := func(at int) uint64 {

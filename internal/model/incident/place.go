@@ -29,7 +29,7 @@ func (s side) covers(at int) uint64 {
 	if s.silenced {
 		return s.Tracker.silenced.Word(at)
 	}
-	return ^s.Tracker.silenced.Word(at)
+	return ^(s.Tracker.silenced.Word(at) | s.graced.Word(at))
 }
 
 func (s side) has(at int) uint64 {
@@ -83,7 +83,7 @@ func (s side) place() {
 				seeds = append(seeds, c)
 			}
 		}
-		parts = append(parts, c.parts(after, showing)...)
+		parts = append(parts, c.parts(after, s.ungraced(showing))...)
 	}
 	clusters, rest := g.clusters(parts, seeds)
 	for _, c := range clusters {
@@ -155,6 +155,7 @@ func (s side) house(c *cluster) {
 	}
 	stale := host.Paging() && s.window > host.Settles && !host.widened
 	host.whole, host.Scattered = true, c.scattered
+	host.ample = host.ample || c.lines >= s.policy.PageLines
 	s.move(host, c.parts...)
 	var older []part
 	for _, piece := range pieces {
@@ -168,7 +169,9 @@ func (s side) house(c *cluster) {
 		s.merge(piece, host)
 	}
 	s.move(host, older...)
-	s.makeUpPage(host, ruled)
+	if !host.Scattered { // A surge is no place.
+		host.lend(ruled...)
+	}
 }
 
 // merge ends an incident whose lines have all gone to another.

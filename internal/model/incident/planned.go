@@ -2,6 +2,7 @@ package incident
 
 import (
 	"encoding/base64"
+	"slices"
 	"strings"
 	"time"
 
@@ -52,7 +53,10 @@ func (l *ListedLines) UnmarshalText(text []byte) error {
 
 // HoldsLine reports whether a silence is one for a line. To ask that of many silences, use a SilenceIndex.
 func (s *Silence) HoldsLine(inventory *topology.Inventory, labels *facts.Table, line uint32) bool {
-	return (s.Listed.Len() == 0 || s.Listed.Has(line)) && s.admits(inventory, labels, line)
+	if !s.admits(inventory, labels, line) {
+		return false
+	}
+	return s.Listed.Len() == 0 || s.Listed.Has(line) || slices.Contains(s.Listed.Heirs(inventory), line)
 }
 
 // admits is HoldsLine, but for the list.
@@ -67,7 +71,8 @@ func (s *Silence) admits(inventory *topology.Inventory, labels *facts.Table, lin
 			return false
 		}
 	}
-	return s.Label.Name == "" || hasLabel(labels, line, s.Label)
+	// A line loses its labels as it is retired, but is watched for some windows more.
+	return s.Label.Name == "" || strings.EqualFold(labels.LastLabel(line, s.Label.Name), s.Label.Value)
 }
 
 // ByLine reports whether the lines of one port may differ under a silence.

@@ -77,7 +77,7 @@ func TestARuleTakesNoLineThatAPlaceNeedsForItsPage(t *testing.T) {
 		s := withHospitals(t, byHospital, 0)
 		s.play(later, seen{clear: span(0, 9)})
 		s.play(1, seen{clear: span(0, 10)})
-		s.expectPages(2, "port region-0/node-0/port-0 10")
+		s.expectPages(2, "port region-0/node-0/port-0 9", "line line-0 1 tier=hospital")
 	}
 }
 

@@ -87,34 +87,12 @@ func (s side) regains(c *tracked) bool {
 // separateSilenced takes the silenced lines out of incidents that have others too. Planned work is then no part of a
 // cut's page, nor of its acknowledgement.
 func (t *Tracker) separateSilenced() {
-	freed := t.sortSilenced()
+	t.sortSilenced()
 	for _, c := range slices.Clone(t.cases) {
 		if t.silenced == nil || c.silenced || c.Scattered || c.Kind == Power {
 			continue
 		}
 		side{Tracker: t, kind: c.Kind, silenced: true}.expel(c, c.parts(math.MinInt64, t.silenced.Word))
-	}
-	for _, c := range freed {
-		if c.Lines > 0 && c.Severity != Critical && !c.Scattered && c.Kind != Power {
-			side{Tracker: t, kind: c.Kind}.rejoin(c)
-		}
-	}
-}
-
-// rejoin groups a warning whose silence has ended with the other small incidents of its time, if together they page.
-func (s side) rejoin(freed *tracked) {
-	from, through := freed.cohorts[0].Onset-young, freed.cohorts[0].Onset+young
-	var parts []part
-	for _, c := range s.cases {
-		if s.admits(c) && !c.Scattered && c.Lines < s.policy.PageLines {
-			parts = append(parts, c.parts(from, s.history.down)...)
-		}
-	}
-	clusters, _ := s.grouping(nil).clusters(slices.DeleteFunc(parts, func(p part) bool { return p.Onset >= through }), nil)
-	for _, c := range clusters {
-		if c.lines >= s.policy.PageLines && slices.ContainsFunc(c.parts, func(p part) bool { return p.from == freed }) {
-			s.house(c)
-		}
 	}
 }
 
@@ -134,15 +112,11 @@ func (s side) expel(c *tracked, parts []part) {
 	}
 }
 
-// sortSilenced notes which incidents are silenced, and returns those that have ceased to be.
-func (t *Tracker) sortSilenced() (freed []*tracked) {
+// sortSilenced notes which incidents are silenced.
+func (t *Tracker) sortSilenced() {
 	for _, c := range t.cases {
-		was := c.silenced
-		if c.silenced = t.silenced != nil && c.count(t.silenced.Word) == c.Lines; was && !c.silenced {
-			freed = append(freed, c)
-		}
+		c.silenced = t.silenced != nil && c.count(t.silenced.Word) == c.Lines
 	}
-	return freed
 }
 
 // regroup groups some lines of one incident by themselves. Those without data count as faults only where they would page.

@@ -26,6 +26,9 @@ func (t *Tracker) follow(c *tracked) {
 		return
 	}
 	lines := LinesOf(c.cohorts)
+	if down := lines.In(func(at int) uint64 { return ^t.history.mending(at) }); len(down) > 0 { // The others are about to leave.
+		lines = down
+	}
 	at := func(line uint32) site { return t.topology.from(c.site.tier, line) }
 	if first := at(lines.First()); len(lines.Where(func(line uint32) bool { return at(line) != first })) == 0 {
 		t.settle(c, first, lines.First())

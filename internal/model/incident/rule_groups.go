@@ -34,7 +34,7 @@ func (s side) groupsFor(rule PageRule) []*ruledGroup {
 	type key struct {
 		value string
 		in    *tracked
-		line  uint32
+		at    site
 	}
 	var groups []*ruledGroup
 	byKey, labels := map[key]*ruledGroup{}, s.labels.Scanning()
@@ -47,10 +47,12 @@ func (s side) groupsFor(rule PageRule) []*ruledGroup {
 				continue
 			case rule.By != "":
 				k.value = value
-			case p.from == nil || p.from.Scattered:
-				k.line = line
-			default:
+			case p.from != nil && !p.from.Scattered && p.from.site.tier > tierLine:
 				k.in = p.from
+			case rule.Lines > 1 && p.Onset > s.window-young && s.topology.holding(line).tier == tierPort:
+				k.at = s.topology.holding(line) // Among many scattered faults, a few of one port get no incident together.
+			default:
+				k.at = site{tierLine, line}
 			}
 			if byKey[k] == nil {
 				byKey[k] = &ruledGroup{label: facts.Label{Name: rule.name(), Value: value}}
@@ -116,7 +118,7 @@ func (s side) unpagedFaults(rule PageRule) []part {
 	parts := []part{{nil, Cohort{s.window, sure.In(s.has).Union(unheld)}}}
 	for _, c := range s.cases {
 		if s.admits(c) && c.Lines > 0 {
-			parts = append(parts, c.parts(s.standsThrough(c, rule), h.faulty)...)
+			parts = append(parts, c.parts(s.standsThrough(c, rule), s.ungraced(h.faulty))...)
 		}
 	}
 	return parts
@@ -141,8 +143,11 @@ func (t *Tracker) standsThrough(c *tracked, rule PageRule) int64 {
 func (t *Tracker) latestOutage(c *tracked) int64 { return max(c.Paged, t.struck(c)) }
 
 // isOldNews reports whether a group would take lines from a place's page though none of its own has just failed.
-// Whoever has that page has seen them, so a new rule or a new release wakes nobody for them.
+// Those were judged when they failed, so a new release wakes nobody for them. A new policy judges them again.
 func (t *Tracker) isOldNews(g *ruledGroup) bool {
+	if t.now.Sub(t.policySet) <= lately*t.schedule.Window {
+		return false
+	}
 	inPage := func(p part) bool { return p.from != nil && p.from.pagedForPlace() }
 	justFailed := func(p part) bool { return p.Onset > t.window-lately }
 	return slices.ContainsFunc(g.parts, inPage) && !slices.ContainsFunc(g.parts, justFailed)
@@ -182,7 +187,7 @@ func (t *Tracker) countValues(rule PageRule, lines lineset.Set) map[string]int {
 func (s side) ruledParts() (parts []part) {
 	for _, c := range s.cases {
 		if c.Ruled && s.owns(c) {
-			parts = append(parts, c.parts(math.MinInt64, s.history.failing)...)
+			parts = append(parts, c.parts(math.MinInt64, s.ungraced(s.history.faulty))...)
 		}
 	}
 	return parts

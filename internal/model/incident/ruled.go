@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
@@ -23,6 +24,9 @@ func (t *Tracker) SetRules(rules Rules) {
 	})
 	t.policy.Rules = rules
 }
+
+// DateRules says when an operator set the rules.
+func (t *Tracker) DateRules(set time.Time) { t.policySet = set }
 
 // pagedForPlace reports whether an incident has paged for the outage of its place.
 func (c *tracked) pagedForPlace() bool { return c.Severity == Critical && !c.Ruled && !c.Scattered }

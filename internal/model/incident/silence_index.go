@@ -14,7 +14,7 @@ import (
 )
 
 // A SilenceIndex finds the first of some silences that holds a line, without trying each of them.
-// It keeps nothing of the inventory or its labels, so no edit outdates it. It is safe for concurrent use, and a nil one is empty.
+// No edit of the inventory or its labels outdates it. It is safe for concurrent use, and a nil one is empty.
 type SilenceIndex struct {
 	silences []Silence
 	// Each silence is filed once: under its list if it has one, else its label, else its place.
@@ -47,6 +47,7 @@ type listIndex struct {
 	tries     atomic.Int64
 	read      sync.Once
 	chains    lineset.Chains
+	heirs     heirCache
 }
 
 // linesPerTry is how many lines of a list can be read in the time that it takes to look for one.
@@ -170,7 +171,9 @@ func (x *SilenceIndex) finder(inventory *topology.Inventory, labels *facts.Table
 func (f *finder) holds(line uint32) bool { return f.first(line) < f.Len() }
 
 // first returns the position of the first silence that holds a line.
-func (f *finder) first(line uint32) int { return f.firstListing(line, f.firstUnlisted(line)) }
+func (f *finder) first(line uint32) int {
+	return f.firstInherited(line, f.firstListing(line, f.firstUnlisted(line)))
+}
 
 // firstUnlisted is first among the silences that have no list.
 func (f *finder) firstUnlisted(line uint32) int {
@@ -183,7 +186,7 @@ func (f *finder) firstUnlisted(line uint32) int {
 	}
 	first := f.firstNaming(&f.byPlace, line, f.ofPlace)
 	for _, l := range f.byLabel {
-		f.folded = FoldCase(f.folded[:0], f.labels.Label(line, l.name))
+		f.folded = FoldCase(f.folded[:0], f.labels.LastLabel(line, l.name))
 		if places := l.byValue[string(f.folded)]; places != nil {
 			first = f.firstNaming(places, line, places.find(f.at, "", first))
 		}
@@ -206,7 +209,7 @@ func (f *finder) firstListing(line uint32, before int) int {
 	}
 	if lists.tries.Add(int64(len(lists.positions)))*linesPerTry < lists.lines {
 		for _, n := range lists.positions {
-			if n < before && f.silences[n].HoldsLine(f.inventory, f.labels, line) {
+			if n < before && f.silences[n].Listed.Has(line) && f.silences[n].admits(f.inventory, f.labels, line) {
 				return n
 			}
 		}
@@ -245,6 +248,11 @@ func (x *SilenceIndex) Lines(inventory *topology.Inventory, labels *facts.Table)
 			if int(line) < inventory.Len() && !lines.Has(line) && inventory.Active(line) && s.admits(inventory, f.labels, line) {
 				lines.Add(line)
 			}
+		}
+	}
+	for line := range x.heirs(inventory) {
+		if int(line) < inventory.Len() && inventory.Active(line) && f.firstInherited(line, x.Len()) < x.Len() {
+			lines.Add(line)
 		}
 	}
 	if len(x.byList.positions) == x.Len() {

@@ -39,6 +39,12 @@ func (s *spells) begin(c Cohort) {
 	s.lines.Include(c.Lines)
 }
 
+// end ends the spells of some lines.
+func (s *spells) end(lines lineset.Set) {
+	ended := lines.Bitmap()
+	s.keep(func(at int) uint64 { return ^ended.Word(at) }, 64*len(s.lines))
+}
+
 // through returns the lines whose spells began in a window or before it.
 func (s *spells) through(window int64) lineset.Set {
 	after, _ := slices.BinarySearchFunc(s.cohorts, window+1, func(c Cohort, onset int64) int { return cmp.Compare(c.Onset, onset) })
@@ -158,7 +164,7 @@ func (t *Tracker) adoptSpells(briefs []Silence) {
 		}
 		covered := t.heldBy([]Silence{s}, lines)
 		lines = lines.Without(covered)
-		t.onsets.keep(func(at int) uint64 { return ^covered.Word(at) }, t.topology.Len())
+		t.onsets.end(covered)
 		t.onsets.begin(Cohort{last, covered})
 	}
 	if t.policy.TicketAfter > 0 {

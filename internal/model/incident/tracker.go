@@ -66,7 +66,7 @@ func Missed(w wire.Summary) bool { return w.Status == wire.Deferred && w.AllBlin
 //     So are those under a brief silence (held.go). Once the rest are placed, those that meet the carrier's own rules get pages of their own (ruled.go, lent.go).
 //  2. The loose lines are counted by port, node and region, to find the widest places that have one cause (group.go).
 //     A line is loose if it has no incident, or if its onset is young and no page stands for it.
-//  3. Each such place's lines go to its incident (place.go).
+//  3. Each such place's lines go to its incident (place.go). Older faults that have no page are grouped by their onsets (standing.go).
 //  4. The others are scattered. They page only if they far exceed the usual rate (scatter.go).
 //  5. Old lines and young ones together page for a place that has far more down than its neighbours (slow.go).
 //  6. Places that are only slightly worse get tickets (degraded.go). Dead ones count as alerts of their lines (place_alerts.go).
@@ -75,8 +75,9 @@ func Missed(w wire.Summary) bool { return w.Status == wire.Deferred && w.AllBlin
 // Its decisions depend only on the changes made so far, on Usual, on its sightings, on which lines have ever had a verdict, and on the last Memory published
 // windows with their late alerts. So one that is given those (restore.go) goes on as the one that made the changes would have.
 type Tracker struct {
-	policy   Policy
-	schedule wire.Schedule
+	policy    Policy
+	policySet time.Time
+	schedule  wire.Schedule
 
 	history history
 	usual   Usual
@@ -97,9 +98,10 @@ type Tracker struct {
 	rewired    bool // the epoch has changed since the scopes were last checked
 	labels     *facts.Table
 	silences   []Silence
-	silenced   lineset.Bitmap // nil if there are no silences
-	darkPorts  map[site]int   // each port's blind lines in this window, once they have been asked for
-	silencedBy *facts.Table   // the labels by which silenced was found
+	silenced   lineset.Bitmap    // nil if there are no silences
+	graced     lineset.Bitmap    // see grace.go; nil unless a silence has just ended
+	darkPorts  map[site]darkPort // each port's blind lines in this window, once they have been asked for
+	silencedBy *facts.Table      // the labels by which silenced was found
 	// See held.go. onsets has the lines that are down and in no incident, and heldBack those whose tickets are held.
 	onsets, heldBack spells
 	spellsUnknown    bool  // it was restored from a diary that has no onsets
@@ -154,11 +156,14 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	t.separateSilenced()
 	t.awaitCauses()
 	t.followOnsets()
+	t.sparePaused(w.Paused)
 	t.releaseShared(w)
 	t.placePower()
 	t.awaitPowerCuts()
 	t.place(Fault)
 	t.pageByRules()
+	t.backdateUncovered()
+	t.placeStanding()
 	t.resumeRested(w.AroundOutage)
 	if w.Status == wire.Published {
 		t.measureLone(w.Warming)
@@ -210,6 +215,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 	t.askCauses, t.askPolls, t.askWereOff = w.Causes, w.Polls, w.WereOff
 	t.history.add(t.readPlaces(w), t.topology.Len(), t.decisive)
 	t.history.markWork(t.silenced)
+	t.findGraced()
 	return nil
 }
 

@@ -1,0 +1,82 @@
+package incident
+
+import "github.com/quorvet/quorvet/internal/model/lineset"
+
+// A line joins its incident as of the window in which it is placed. If it turns out to have failed earlier, and has no
+// page, it gets its true onset. Scattered lines keep theirs, since they count towards a surge as they show.
+
+// mayBeBackdated reports whether an incident is a place's ticket, or a rule's page that has yet to ring.
+func (t *Tracker) mayBeBackdated(c *tracked) bool {
+	small := c.Severity != Critical && (c.Ruled || c.Lines < t.policy.PageLines)
+	return c.Kind == Fault && small && !c.Scattered && c.site.tier > tierLine
+}
+
+// redate gives some lines of an incident the onsets that they come with.
+func (t *Tracker) redate(was part, dated ...part) {
+	t.move(nil, was)
+	for _, p := range dated {
+		t.move(was.from, part{nil, p.Cohort})
+	}
+}
+
+// backdateUncovered runs once the lines whose brief silence has ended have been placed.
+func (t *Tracker) backdateUncovered() {
+	if t.uncovered == nil {
+		return
+	}
+	for _, c := range t.cases {
+		if c.before == nil || !t.mayBeBackdated(c) {
+			continue
+		}
+		for _, p := range c.parts(t.window-1, t.uncovered.Word) {
+			t.redate(p, t.onsets.date(p)...)
+		}
+	}
+}
+
+// backdate takes the lines whose late alerts are being placed. Those whose trouble seemed to begin in some later windows
+// have been down since. It reports whether an incident had any.
+func (t *Tracker) backdate(lines lineset.Mask, from, through int64) (some bool) {
+	if through <= t.source {
+		return false
+	}
+	for _, c := range t.cases {
+		if !t.mayBeBackdated(c) {
+			continue
+		}
+		for _, p := range c.parts(max(t.source, from-1), lines) {
+			if p.Onset <= through {
+				t.redate(p, part{nil, Cohort{t.source, p.Lines}})
+				some = true
+			}
+		}
+	}
+	return some
+}
+
+// backdateMissed is backdate for the faults of a missed window. They seemed to begin as collectors returned.
+// So did those that wait with no incident.
+func (t *Tracker) backdateMissed(faults lineset.Set) bool {
+	live := t.history.publishedAfter(t.source)
+	if live == 0 {
+		return false
+	}
+	mask, through := faults.Bitmap().Word, live+recent-1
+	if earlier := t.onsets.through(through).Without(t.onsets.through(t.source)).In(mask); len(earlier) > 0 {
+		t.onsets.end(earlier)
+		t.onsets.begin(Cohort{t.source, earlier})
+		t.diary.note(entry{topicOnsets, t.source}, t.windowsToKeep(t.longestWait()), earlier)
+	}
+	return t.backdate(mask, t.source, through)
+}
+
+// publishedAfter returns the first window after one that was published, or 0 if there is none or it is older than Memory.
+func (h *history) publishedAfter(window int64) (first int64) {
+	for _, number := range h.numbers {
+		if number <= window {
+			return first
+		}
+		first = number
+	}
+	return 0
+}
