@@ -28,6 +28,9 @@ func TestStoriesThatOnceFailedPass(t *testing.T) {
 		"spare n0/p0 90 6; cut n0/p0-2/24-27; wait 2; repair n0/p0/24-27",
 		"silence n0/p0 30; cut n0/p0-1/8-15; wait 31; repair n0/p0",
 		"splitters; cut n0/p0/16-21; wait 1; cut n0/p0/8-15; wait 1; repair n0/p0/8-15",
+		"cut n0/p0-2/10-13; wait 1; ack; repair n0/p2; wait 10; outage 20 0",
+		"spare n0/p2 90 42; cut n0/p2/8-15; wait 4; dark n0",
+		"splitters; cut n0/p0/16-21; wait 1; outage 1 0; cut n0/p0/24-27; wait 1; repair n0/p0",
 	} {
 		t.Run(text, func(t *testing.T) {
 			t.Parallel()

@@ -38,7 +38,7 @@
 //
 //   - An acknowledged region pages again for ten lines of one port, or for 0.5% of all its lines.
 //   - A line that returns counts once its alert is clear, or has come in 4 of 6 windows.
-//   - Blind lines get no page of their own if they began with a fault of their place or their node, and that has a quarter of all the lines.
+//   - Blind lines get no page of their own if they began with a fault of their place, and that has a quarter of all the lines.
 //   - A port that grows to its node within a minute does not page again, unless it was acknowledged.
 //   - Scattered faults that become an outage page again if they were scattered for over a minute.
 //

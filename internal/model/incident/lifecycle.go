@@ -229,7 +229,7 @@ func (t *Tracker) pagesBySize(c *tracked) bool {
 	return lines+c.borrowed() >= t.policy.PageLines || t.wholePortIsDark(c)
 }
 
-// waitsForFault reports whether the page of a blind ticket's place, or of its node, stands for it.
+// waitsForFault reports whether the page of a blind ticket's place stands for it. That of its node does if they failed in one moment.
 func (t *Tracker) waitsForFault(blind *tracked) bool {
 	if fault := t.sibling(blind); fault != nil && t.waitsFor(blind, fault) {
 		return true
@@ -237,7 +237,8 @@ func (t *Tracker) waitsForFault(blind *tracked) bool {
 	node := t.topology.from(tierNode, blind.cohorts[0].Lines.First())
 	return blind.site.tier == tierPort && node.tier == tierNode && t.find(node, func(c *tracked) bool {
 		standing := c.Kind == Fault && c.pagedForPlace() && c.Lines > 0 && c.silenced == blind.silenced
-		return standing && t.waitsFor(blind, c)
+		sameMoment := max(blind.Window-c.Window, c.Window-blind.Window) <= shortestDark+together
+		return standing && sameMoment && t.waitsFor(blind, c)
 	}) != nil
 }
 
@@ -277,7 +278,7 @@ func (t *Tracker) portIsDark(c *tracked) bool {
 	return t.darkPorts[c.site].lines == size
 }
 
-// darkPort counts a port's blind lines, and those of them for which no page stands.
+// darkPort counts a port's blind lines, and those of them for which no page stands and no brief silence.
 type darkPort struct{ lines, unpaged int }
 
 func (t *Tracker) countDarkPorts() map[site]darkPort {
@@ -290,7 +291,7 @@ func (t *Tracker) countDarkPorts() map[site]darkPort {
 	for line := range lineset.Select(t.topology.Len(), t.history.dark).In(t.active.Word).All() {
 		port := ports[t.topology.holding(line)]
 		port.lines++
-		if !paged.Has(line) {
+		if !paged.Has(line) && !t.spared.Has(line) {
 			port.unpaged++
 		}
 		ports[t.topology.holding(line)] = port

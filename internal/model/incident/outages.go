@@ -65,6 +65,9 @@ func (t *Tracker) strikeAfterGap(lost int64) {
 		if c.Severity != Critical || c.Lines == 0 || c.Struck > lost || c.Sampled() > lost {
 			continue
 		}
+		if c.Kind == Fault && !c.Ruled && c.Lines+c.borrowed() < t.policy.PageLines && t.sibling(c) == nil {
+			continue // As another outage, so few lines would not page.
+		}
 		shows := lineset.Mask(t.history.dark)
 		if c.Kind == Fault {
 			shows = func(at int) uint64 { return t.history.alerts.any(at, int(since)) }

@@ -36,7 +36,7 @@ func (t *Tracker) unrecorded(lines lineset.Set) lineset.Set {
 	return lines
 }
 
-// withWarned adds to some unrecorded lines the other faults of their window that have had only a young warning, if it takes those to make a page.
+// withWarned adds to some unrecorded lines the other faults of their window that have had only a young warning or a rule's page, if it takes those to make a page.
 // What is left of an outage, or began it, may be too little for one, and so may the rest.
 func (t *Tracker) withWarned(lines, faults lineset.Set, silences []Silence) lineset.Set {
 	if len(lines) == 0 {
@@ -47,7 +47,7 @@ func (t *Tracker) withWarned(lines, faults lineset.Set, silences []Silence) line
 	for _, c := range t.cases {
 		switch {
 		case c.Kind != Fault || c.Past || len(faults) == 0:
-		case c.Severity == Critical:
+		case c.Severity == Critical && !c.Ruled:
 			faults = faults.Without(c.ever)
 		case t.source-c.Window < young:
 			warned = warned.Union(c.ever.In(faults.Word))

@@ -70,12 +70,12 @@ func (s side) crowdedSpans() map[int64]lineset.Set {
 	if len(crowded) == 0 {
 		return nil
 	}
-	byNode := map[site][]part{}
+	byNode, moved := map[site][]part{}, s.movedFromPages(crowded)
 	for _, p := range s.standing(s.counts) {
 		if p.from != nil && p.from.passesForChance() {
 			continue
 		}
-		lines := p.Lines.Where(func(line uint32) bool { return crowded[s.topology.from(tierNode, line)] })
+		lines := p.Lines.Without(moved).Where(func(line uint32) bool { return crowded[s.topology.from(tierNode, line)] })
 		for node, own := range s.topology.byTier(tierNode, lines) {
 			byNode[node] = append(byNode[node], p.with(own))
 		}
@@ -87,6 +87,20 @@ func (s side) crowdedSpans() map[int64]lineset.Set {
 		}
 	}
 	return spans
+}
+
+// movedFromPages returns the lines of some nodes that a page for another place has had, if that goes on. They failed with that place.
+func (s side) movedFromPages(nodes map[site]bool) (moved lineset.Set) {
+	for _, c := range s.cases {
+		if c.Kind != Fault || !c.pagedForPlace() || c.Lines == 0 || c.site == network {
+			continue
+		}
+		left := c.ever.Without(LinesOf(c.cohorts)).In(s.history.down)
+		moved = moved.Union(left.Where(func(line uint32) bool {
+			return nodes[s.topology.from(tierNode, line)] && s.topology.from(c.site.tier, line) != c.site
+		}))
+	}
+	return moved
 }
 
 // passesForChance reports whether an incident's lines share nothing. They are grouped with others, but are no reason to look.
