@@ -104,7 +104,7 @@ func (h *hearing) judgeBlind(line string, t testimony) {
 	}
 	switch {
 	case !needless(0):
-	case t.noData > 0 && len(t.p)+t.noData >= h.need && t.promptOff < h.need: // Those without data could have made it a weak alert, unless it is off.
+	case t.noData > 0 && h.couldHaveAlerted(t) && t.promptOff < h.need: // Those without data could have made it a weak alert, unless it is off.
 		h.excuses(Withheld)
 	case h.thin && h.undecided[line] && len(t.p)+h.perLine-t.prompt >= h.need: // It may yet be a weak alert.
 	case !h.Lossless && !needless(max(1, t.heldUp)): // Owners stop on the arrivals alone.

@@ -20,6 +20,8 @@ const (
 	evenShare = 0.4
 	// evenPeak times n·m/α is the least e-value at which that band stops growing.
 	evenPeak = 0.85
+	// No other band reaches p-values over onlyEvenFrom times the cut.
+	onlyEvenFrom = 0.02
 )
 
 // judgeAdmitted repeats the ranking's test on the e-values that readers got.
@@ -43,6 +45,27 @@ func (h *hearing) leastEvidence(p []float64, cut float64) (e float64) {
 		e += min(evenShare/(1+math.Log(cut/clearP))/value, evenPeak*float64(h.need*h.lines)/alpha)
 	}
 	return e / float64(h.need)
+}
+
+// couldHaveAlerted reports whether a line's merged e-value may have reached 1/α, had the members with no data called it clearly faulty.
+func (h *hearing) couldHaveAlerted(t testimony) bool {
+	if len(t.p)+t.noData < h.need {
+		return false
+	}
+	p, cut, sum := slices.Sorted(slices.Values(slices.Concat(t.p, slices.Repeat([]float64{clearP}, t.noData)))), h.panel.members[0].Cut, 0.0
+	for _, value := range p[min(len(p), h.perLine-h.need):] {
+		sum += h.mostEvidence(value, cut)
+	}
+	return sum/float64(h.need) >= 1/alpha
+}
+
+// mostEvidence bounds the e-value of one p-value from above. Near the cut there is only the even band, which spreads its integral down to a floor.
+func (h *hearing) mostEvidence(p, cut float64) float64 {
+	if p <= onlyEvenFrom*cut {
+		return 1 / p
+	}
+	highestFloor := min(alpha/float64(2*h.need*h.lines), cut)
+	return 1 / (p * (1 + math.Log(cut/highestFloor)))
 }
 
 // noteEvidence keeps what a line is owed in each ranking, unless its committee's reports can have missed that.

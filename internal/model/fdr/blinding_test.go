@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -30,16 +29,22 @@ func TestLiarsCannotBlindALineThatEveryHonestMemberPasses(t *testing.T) {
 	}
 }
 
-// One honest member has a p-value just under the cut, as it has in one window of a thousand, and the other ten pass the line.
-func TestKnownIssueMembersWithoutDataBlindALineThatTheyCouldNotHaveMadeAlert(t *testing.T) {
+// One honest member has some p-value under the cut, as it has in one window of a thousand, and the other ten pass the line.
+func TestMembersWithoutDataBlindOnlyALineThatTheyCouldHaveMadeAlert(t *testing.T) {
 	r := defaultRule(t, 2_000_000, 21, 0.05)
-	beside := func(minority *Report) View {
-		weak := []*Report{{Lines: []uint32{0}, P: []P{r.Cut()}}}
-		return r.Merge(1, slices.Concat(weak, slices.Repeat([]*Report{{}}, 10), slices.Repeat([]*Report{minority}, 10)))
+	spared := 0
+	for p := r.Cut(); p < Strong; p++ {
+		beside := func(minority *Report) View {
+			weak := []*Report{{Lines: []uint32{0}, P: []P{p}}}
+			return r.Merge(1, slices.Concat(weak, slices.Repeat([]*Report{{}}, 10), slices.Repeat([]*Report{minority}, 10)))
+		}
+		candidates, contested := beside(&Report{Lines: []uint32{0}, P: []P{Strong}}).Candidates, beside(&Report{NoData: []uint32{0}}).Contested
+		if len(candidates) != len(contested) {
+			t.Fatalf("at p = %g, ten strong members give the candidates %v, and ten with no data contest %v", p.Float(), candidates, contested)
+		}
+		spared += 1 - len(contested)
 	}
-	if view := beside(&Report{Lines: []uint32{0}, P: []P{Strong}}); len(view.Candidates) > 0 {
-		t.Fatalf("ten strong p-values do make it a candidate: %+v", view)
+	if spared == 0 {
+		t.Error("every p-value under the cut blinds the line")
 	}
-	view := beside(&Report{NoData: []uint32{0}})
-	knownbug.Shows(t, len(view.Contested) > 0, "with ten members that have no data, the contested lines are %v", view.Contested)
 }

@@ -57,8 +57,8 @@
 //
 // A line that does not alert is blind if the members with p ≤ 1e-12 and the members without a verdict number at least n.
 // Those could have made it a clear fault, whatever the others say. It is blind too if some members have said that they have
-// no data, and they and the members with p under the cut number at least n. Liars are fewer than n, so they cannot blind a
-// line that every honest member has passed. But with n-1 liars, one honest p under the cut is enough.
+// no data, and E would be at least 1/α had those sent p = 1e-12. Liars are fewer than n, so they cannot blind a line that
+// every honest member has passed. With n-1 liars, it takes one honest e-value of n/α.
 //
 // # Late alerts
 //

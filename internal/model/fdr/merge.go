@@ -52,7 +52,8 @@ type View struct {
 // workspace has a merge's tables, which are reused. The first four have an entry for each line.
 type workspace struct {
 	votes, strong, noData, off []uint16
-	backed, rowOf, unsure      []uint32
+	backed, rowOf              []uint32
+	doubted, unsure            []uint32
 	cells, nothing             []P
 	sums                       []E
 	// merged has the e-value of each backed line, in the memory of sums.
@@ -79,50 +80,83 @@ func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
 	defer workspaces.Put(w)
 	missing := r.count(w, lines, reports)
 	view := View{Places: r.mergePlaces(reports)}
-	w.backed, w.unsure = w.backed[:0], w.unsure[:0]
+	w.backed, w.doubted = w.backed[:0], w.doubted[:0]
 	k, need, fewest := r.params.PerLine, r.need, max(1, r.need-awaited)
 	for line, votes := range w.votes {
 		if int(w.off[line]) >= need {
 			view.Off = append(view.Off, uint32(line))
 			continue
 		}
-		if int(votes) >= fewest {
+		noData, strong := int(w.noData[line]), int(w.strong[line])
+		if int(votes) >= fewest || votes > 0 && int(votes)+noData >= need {
 			w.backed = append(w.backed, uint32(line))
 		}
-		absent, strong := missing+int(w.noData[line]), int(w.strong[line])
+		absent := missing + noData
 		if 3*absent >= k {
 			view.Degraded++
 		}
 		if k-absent < need {
 			view.Blind = append(view.Blind, uint32(line))
 		}
-		// Members who withhold their verdicts may be as suspicious as those who send weak ones. No awaited report can change that.
-		suspected := w.noData[line] > 0 && int(votes+w.noData[line]) >= need
-		if strong >= need || strong+absent < need && !suspected {
-			continue
-		}
-		curable, undecided := strong+absent-awaited < need && !suspected, strong+awaited >= need
-		if curable || undecided {
-			w.unsure = append(w.unsure, uint32(line))
-		}
-		if k-absent >= need {
-			view.Contested = append(view.Contested, uint32(line))
-		}
-		if 3*absent < k {
-			view.BarelyContested = append(view.BarelyContested, uint32(line))
-		}
-		if undecided {
-			view.Undecided = append(view.Undecided, uint32(line))
+		if strong < need && (strong+absent >= need || noData > 0 && int(votes)+noData >= need) {
+			w.doubted = append(w.doubted, uint32(line))
 		}
 	}
 	if len(w.backed) > 0 {
 		view.Candidates = r.candidates(w, lines, reports)
 	}
+	r.contest(w, &view, missing, awaited)
 	if awaited > 0 {
 		selfEvident := r.selfEvident(view.Candidates)
 		view.Possible, view.Unsure = r.possible(w, awaited, selfEvident), !allReach(w.unsure, view.Candidates, selfEvident)
 	}
 	return view
+}
+
+// contest finds which of the doubted lines the members without a verdict could have made alert.
+func (r *Rule) contest(w *workspace, view *View, missing, awaited int) {
+	k, need := r.params.PerLine, r.need
+	w.unsure = w.unsure[:0]
+	for _, line := range w.doubted {
+		absent, strong := missing+int(w.noData[line]), int(w.strong[line])
+		suspected := r.suspected(w, line)
+		if strong+absent < need && !suspected {
+			continue
+		}
+		curable, undecided := strong+absent-awaited < need && !suspected, strong+awaited >= need
+		if curable || undecided {
+			w.unsure = append(w.unsure, line)
+		}
+		if k-absent >= need {
+			view.Contested = append(view.Contested, line)
+		}
+		if 3*absent < k {
+			view.BarelyContested = append(view.BarelyContested, line)
+		}
+		if undecided {
+			view.Undecided = append(view.Undecided, line)
+		}
+	}
+}
+
+// suspected reports whether a line would be a candidate if the members who withhold their verdicts had sent strong ones.
+// No awaited report can undo that.
+func (r *Rule) suspected(w *workspace, line uint32) bool {
+	votes, noData := int(w.votes[line]), int(w.noData[line])
+	if noData == 0 || votes+noData < r.need {
+		return false
+	}
+	return noData >= r.need || r.mergedWith(w, int(w.rowOf[line]), noData) >= r.least
+}
+
+// mergedWith merges a row of the sorted columns again, as if so many of the members that gave it nothing had been strong.
+func (r *Rule) mergedWith(w *workspace, row, strong int) E {
+	rows, last := len(w.backed)+1, min(strong+r.need, r.params.PerLine)
+	sum := E(strong+r.need-last) * r.Calibrate(Strong)
+	for seat := strong; seat < last; seat++ {
+		sum += r.Calibrate(w.cells[seat*rows+row])
+	}
+	return (sum / E(r.need)).rounded()
 }
 
 func (r *Rule) count(w *workspace, lines int, reports []*Report) (missing int) {
@@ -241,17 +275,12 @@ func allReach(lines []uint32, candidates []Candidate, least E) bool {
 
 // possible merges the sorted columns again, as if each awaited report had come and was strong. It leaves out the candidates that reach selfEvident.
 func (r *Rule) possible(w *workspace, awaited int, selfEvident E) []Candidate {
-	rows, last := len(w.backed)+1, min(awaited+r.need, r.params.PerLine)
 	w.possible = w.possible[:0]
 	for i, line := range w.backed {
-		if w.merged[i] >= selfEvident || int(w.strong[line])+awaited >= r.need {
+		if w.merged[i] >= selfEvident || int(w.strong[line])+awaited >= r.need || int(w.votes[line])+awaited < r.need {
 			continue
 		}
-		sum := E(awaited+r.need-last) * r.Calibrate(Strong)
-		for seat := awaited; seat < last; seat++ {
-			sum += r.Calibrate(w.cells[seat*rows+i+1])
-		}
-		if e := (sum / E(r.need)).rounded(); e >= r.least {
+		if e := r.mergedWith(w, i+1, awaited); e >= r.least {
 			w.possible = append(w.possible, Candidate{line, e})
 		}
 	}

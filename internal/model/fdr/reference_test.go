@@ -57,6 +57,15 @@ func reaches(params Params, e E, n int) bool {
 	return times(times(fraction(e, uint64(One)), alpha), fraction(n, 1)).Cmp(fraction(params.Lines, 1)) >= 0
 }
 
+// slowMean returns the mean of the n smallest values.
+func slowMean(values []E, n int) E {
+	var sum E
+	for _, e := range slices.Sorted(slices.Values(values))[:n] {
+		sum += e
+	}
+	return eightBits(sum / E(n))
+}
+
 func slowMerge(r *Rule, lines int, w window) View {
 	k := len(w)
 	n := k - (k-1)/2
@@ -78,19 +87,21 @@ func slowMerge(r *Rule, lines int, w window) View {
 				}
 			}
 		}
-		slices.Sort(values)
-		var sum E
-		for _, e := range values[:n] {
-			sum += e
+		atWorst := slices.Clone(values)
+		for seat, row := range w {
+			if row != nil && row[line].noData {
+				atWorst[seat] = r.Calibrate(Strong)
+			}
 		}
-		if e := eightBits(sum / E(n)); votes >= n && reaches(r.params, e, r.params.Lines) {
+		if e := slowMean(values, n); votes >= n && reaches(r.params, e, r.params.Lines) {
 			view.Candidates = append(view.Candidates, Candidate{line, e})
 		}
 		if verdicts < n {
 			view.Blind = append(view.Blind, line)
 		}
 		withheld := k - missing - verdicts
-		if verdicts >= n && strong < n && (verdicts-strong < k-n+1 || withheld > 0 && votes+withheld >= n) {
+		suspected := withheld > 0 && votes+withheld >= n && reaches(r.params, slowMean(atWorst, n), r.params.Lines)
+		if verdicts >= n && strong < n && (verdicts-strong < k-n+1 || suspected) {
 			view.Contested = append(view.Contested, line)
 		}
 		if fraction(k-verdicts, uint64(k)).Cmp(fraction(1, 3)) >= 0 {
