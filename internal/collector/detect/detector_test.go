@@ -197,7 +197,7 @@ func TestBadBaselinesAreRefused(t *testing.T) {
 	}
 	for want, data := range map[string][]byte{
 		"load baselines: this is not a baselines file":                              nil,
-		"load baselines: version 1 is unknown: this program reads versions 2 to 12": slices.Concat([]byte(saveMagic), []byte{1}, good[len(saveMagic)+1:]),
+		"load baselines: version 1 is unknown: this program reads versions 2 to 13": slices.Concat([]byte(saveMagic), []byte{1}, good[len(saveMagic)+1:]),
 		"load baselines: the file is damaged":                                       changed(len(good) / 2),
 		"load baselines: they are for windows of 10s, not 1s":                       good,
 	} {

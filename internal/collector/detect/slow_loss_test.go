@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -81,27 +81,49 @@ func TestOneLostPollDoesNotBringBackARepairedOutage(t *testing.T) {
 	}
 }
 
-func TestASecondLostPollBringsBackAnOutageThatOnlyPaused(t *testing.T) {
+// A healthy line loses two of six polls about once in a thousand times, even at the most loss that is allowed.
+func TestAnOutageThatOnlyPausedIsBlindFromItsSecondLossAndAlertsAtItsFourth(t *testing.T) {
 	t.Parallel()
-	for _, pattern := range []string{".xx", "..xx", ".x.x", "..x..x"} {
-		b, up, lost := newProbes(t, 4), every(60, constant(1)), every(60, with(constant(0), constant(1)))
-		b.alertsOf(6*30, up)
-		b.alertsOf(6*20, lost)
-		for _, poll := range pattern[:len(pattern)-1] {
-			b.alertsOf(6, map[rune]signal{'.': up, 'x': lost}[poll])
+	random := rand.New(rand.NewPCG(78, 2))
+	patterns := []string{".xxxx", "..xxxx", ".x.x.x.x", "..x..x..x..x"}
+	for range 20 {
+		pattern := "."
+		for range 4 {
+			pattern += strings.Repeat(".", random.IntN(3)) + "x"
+		}
+		patterns = append(patterns, pattern)
+	}
+	for i, pattern := range patterns {
+		poll := []int{60, 300}[i%2]
+		b, up, lost := newProbes(t, 4), every(poll, constant(1)), every(poll, with(constant(0), constant(1)))
+		if strings.Contains(pattern, "...") { // The evidence has faded.
+			b.alert = alertAt
+		}
+		b.alertsOf(30*poll/10, up)
+		b.alertsOf(20*poll/10, lost)
+		for n, outcome := range pattern[:len(pattern)-1] {
+			for range poll / 10 {
+				p, losses := b.next(map[rune]signal{'.': up, 'x': lost}[outcome])[0], strings.Count(pattern[:n+1], "x")
+				if losses < 2 && !(p >= defaultAllowed) || losses >= 2 && !math.IsNaN(p) {
+					t.Fatalf("polled every %d s, an outage and then %s give p = %g", poll, pattern[:n+1], p)
+				}
+			}
 		}
 		b.within(1, lost)
 	}
 }
 
-// A healthy line loses two of six polls about once in a thousand times, even at the most loss that is allowed.
-func TestKnownIssueTwoLostPollsSoonAfterAnOutageAlert(t *testing.T) {
-	b, up, lost := newProbes(t, 4), every(300, constant(1)), every(300, with(constant(0), constant(1)))
-	b.alertsOf(30*30, up)
-	b.alertsOf(30*12, lost)
-	for _, polled := range []signal{up, up, lost, up, up} {
-		b.alertsOf(30, polled)
+func TestTwoLostPollsSoonAfterPartialLossDoNotAlert(t *testing.T) {
+	t.Parallel()
+	b, up, lost := newProbes(t, 4), every(60, constant(1)), every(60, with(constant(0), constant(1)))
+	b.alertsOf(6*30, up)
+	for range 20 {
+		b.alertsOf(6, up)
+		b.alertsOf(6, lost)
 	}
-	p := b.next(lost)[0]
-	knownbug.Shows(t, p < 1e-5, "the second loss gives p = %g", p)
+	b.alerting(6, lost)
+	b.alertsOf(6*12, up)
+	for _, polled := range []signal{lost, up, lost, up} {
+		b.quiet(6, polled)
+	}
 }

@@ -1,14 +1,15 @@
 package detect
 
-import "cmp"
-
 // A declared gauge, or a level in decibels, is due on each line on which it has worked: it may be missing because the line has failed,
 // or a change to its poller may be hiding a fault. After stoppedPolls its line is blind until it is back, ignored, optional or accepted.
 
 // lapsed reports whether a series is due, and has missed enough polls by some time.
 func (s *series) lapsed(m *metric, end int64) bool {
-	poll := cmp.Or(s.Reader.Interval, m.slowest)
-	late := poll > 0 && float32(end-s.Reader.LastTime) > stoppedPolls*poll
+	wait := stoppedPolls * s.Reader.Interval
+	if wait == 0 { // It has had one poll, and may be polled more slowly than any other line.
+		wait = max(stoppedPolls*m.slowest, 1.5*float32(longestGuess))
+	}
+	late := float32(end-s.Reader.LastTime) > wait
 	return m.due && late && !s.onlyZero(m)
 }
 

@@ -210,7 +210,7 @@ func (s *series) test(m *metric, samples []sample, at *moment, buffers *scratch)
 		counted := func(badness []float64, total float64) (p float64) {
 			if !s.Paced || m.role != success {
 				p = s.countPolls(m, badness, total, trains)
-				unsure = unsure || s.excusedUnsurely(m) || s.lossRecurs(m)
+				unsure = unsure || s.excusedUnsurely(m) || s.lossRecurs(m) || s.mayRelapse()
 			} else {
 				p, unsure = s.testProbes(m, badness, samples, at)
 			}
@@ -220,7 +220,7 @@ func (s *series) test(m *metric, samples []sample, at *moment, buffers *scratch)
 			p, tests = min(cmp.Or(p, 1), limited), tests+1
 		}
 	}
-	early := !s.Paced && p <= suspectAt && (s.tooEarly(m, p) || s.mayBeSlowTotal(m))
+	early := tests > 0 && !s.Paced && p <= suspectAt && (s.tooEarly(m, p) || s.mayBeSlowTotal(m))
 	s.recast = max(s.recast, 1) - 1
 	s.Withheld = early || p <= suspectAt && pace.Young && m.role == noRole && tests > 0
 	if s.Withheld {

@@ -51,6 +51,7 @@ type count struct {
 	Near                   uint8   // samples left in the state of that name
 	Going                  bool    // the episode was a fault before the latest burst
 	Lull                   lull    // only of a limit
+	Relapse                relapse // only of a poller's probes
 	History                history
 }
 
@@ -156,12 +157,17 @@ func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, 
 // weigh takes one sample, of which silence is the chance in a healthy burst. It returns the evidence that then stands.
 func (c *count) weigh(bad float64, w *wager, silence float64) (outage, loss float32) {
 	after, doubted := c.state(), c.Lull.Doubt
-	if w.polled && bad < cleanShare && c.lostOneSinceOutage() {
-		c.Pause = 0 // So no gap is learnt, through which the outage's evidence would stand.
+	outageEnds := bad < cleanShare && c.Outage >= faultEvidence
+	if c.partial() < episodeEvidence {
+		c.Relapse = relapse{}
 	}
+	c.Relapse.follow(bad, w)
 	c.Lull.follow(c, bad, w)
 	if doubted && w.single && c.Lull.endedInRepair() {
-		c.fade()
+		c.fade(w)
+	}
+	if onlyOutage := outageEnds && c.Lull.Partial == 1; onlyOutage && w.polled {
+		c.Relapse = relapse{Awaited: true}
 	}
 	c.follow(bad)
 	if c.Run > 0 {
@@ -169,23 +175,23 @@ func (c *count) weigh(bad float64, w *wager, silence float64) (outage, loss floa
 	}
 	c.Steady, c.Bursty = w.steady[after].add(c.Steady, bad), w.bursty[after].add(c.Bursty, bad)
 	c.Slight = w.slight[after].add(c.Slight, bad)
-	if w.polled && c.lostOneSinceOutage() {
+	if clean := float32(c.Clean); clean > heldGaps*c.Gap {
+		if clean > 2*heldGaps*c.Gap+2 {
+			c.fade(w)
+		}
+		return 0, 0
+	}
+	if c.Relapse.Awaited {
 		return c.Outage, 0
 	}
-	if clean := float32(c.Clean); clean <= heldGaps*c.Gap {
-		return c.Outage, c.partial()
-	} else if clean > 2*heldGaps*c.Gap+2 {
-		c.fade()
-	}
-	return 0, 0
+	return c.Outage, c.partial()
 }
 
-// lostOneSinceOutage reports whether the latest sample is the only bad one since the episode's one outage ended.
-// A repaired line does that by chance, so it takes a second to bring the outage's evidence back.
-func (c *count) lostOneSinceOutage() bool { return c.Run == 1 && c.Pause > 0 && c.Lull.Partial == 1 }
-
 // fade leaves the evidence that survives a repair.
-func (c *count) fade() {
+func (c *count) fade(w *wager) {
+	if w.polled && c.Lull.Alerted && c.partial() > keptEvidence {
+		c.Relapse.Awaited = true
+	}
 	c.Steady, c.Bursty, c.Slight = min(c.Steady, keptEvidence), min(c.Bursty, keptEvidence), min(c.Slight, keptEvidence)
 }
 
@@ -252,5 +258,6 @@ func (c *count) withdraw() {
 // resume makes the count that of a fault which is known to be going on.
 func (c *count) resume() {
 	c.Outage, c.Steady, c.Bursty, c.Run, c.Clean = mostEvidence, mostEvidence, mostEvidence, 1, 0
+	c.Relapse = relapse{}
 	c.History.Spoilt, c.History.Windows = true, WarmUp
 }
