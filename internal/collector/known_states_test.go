@@ -4,12 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
-// The 0 under the healthy word is a fault by itself, since a poller may leave out the other words' series.
-func TestKnownIssueAFailedQueryAlertsIfEachWordHasASeries(t *testing.T) {
+func TestAFailedQueryIsBlindIfEachWordHasASeries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		saying := func(state string) func(int) []string {
@@ -23,7 +20,11 @@ func TestKnownIssueAFailedQueryAlertsIfEachWordHasASeries(t *testing.T) {
 		if alerting, blind := b.send(5, saying("up")); alerting+blind > 0 {
 			t.Fatal("the line is not healthy")
 		}
-		alerting, _ := b.send(5, saying("unknown"))
-		knownbug.Shows(t, alerting > 0, "%d of 5 windows alerted", alerting)
+		if alerting, blind := b.send(5, saying("unknown")); alerting > 0 || blind < 3 {
+			t.Errorf("of 5 windows of a failed query, %d alerted and %d were blind", alerting, blind)
+		}
+		if alerting, _ := b.send(5, saying("down")); alerting < 4 {
+			t.Errorf("%d of 5 windows of an outage alerted", alerting)
+		}
 	})
 }

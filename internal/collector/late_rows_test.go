@@ -1,12 +1,9 @@
 package collector
 
 import (
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // storyOfLateRow sends L0 two rows with the same tags and times, of which the second comes a poll after the first. It returns the story meanwhile.
@@ -40,12 +37,12 @@ func TestAFaultInAnUntaggedRowThatComesAPollLateIsNotHealthy(t *testing.T) {
 	})
 }
 
-// The first row's value for that time has been tested, and is no longer held.
-func TestKnownIssueAFaultInAnUntaggedRowThatMissesItsWindowReadsHealthy(t *testing.T) {
+// The first row's value for that time has been tested by then.
+func TestAFaultInAnUntaggedRowThatMissesItsWindowIsNotHealthy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
-		b.storyOfLateRow(40, window, "rx_power_dbm", -20, -20)
-		got := b.storyOfLateRow(10, window, "rx_power_dbm", -20, -26)
-		knownbug.Shows(t, strings.Contains(got[2:], "."), "the line reads %s", got)
+		wantLetters(t, b.storyOfLateRow(40, window, "rx_power_dbm", -20, -19.9), `\?*\.{10,}`)
+		wantLetters(t, b.storyOfLateRow(10, window, "rx_power_dbm", -20, -26), `\.?[A?]+`)
+		wantLetters(t, b.storyOfLateRow(10, window, "rx_power_dbm", -20, -20), `\?{0,4}\.+`)
 	})
 }

@@ -2,13 +2,11 @@ package collector
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -132,10 +130,8 @@ func TestAnotherLinesRepeatsDoNotDecideWhetherOneMayLeaveThemOut(t *testing.T) {
 	})
 }
 
-// Nothing says what an undeclared gauge is. Both worlds send the same samples: it stops on one line, whose link is up.
-// In one it is the quality of a call that has ended, and a line that was blind between calls would hardly ever be judged.
-// In the other it is a level whose sensor has failed. Only the config tells them apart.
-func TestKnownIssueAnUndeclaredGaugeThatStopsIsNotMissed(t *testing.T) {
+// Nothing says what an undeclared gauge is. It stops on one line, whose link is up: a call may have ended, or a sensor have failed.
+func TestAnUndeclaredGaugeThatStopsOnOneLineIsMissed(t *testing.T) {
 	type world struct {
 		declared rules
 		want     string
@@ -143,16 +139,13 @@ func TestKnownIssueAnUndeclaredGaugeThatStopsIsNotMissed(t *testing.T) {
 	eachCase(t, map[string]world{
 		"a call has ended":    {rules{"port_level": {Kind: detect.Gauge, Optional: true}}, `\.+`},
 		"a sensor has failed": {rules{"port_level": {Kind: detect.Gauge}}, `\.{0,3}\?+`},
-		"nobody has said":     {},
+		"nobody has said":     {nil, `\.{0,3}\?+`},
 	}, func(t *testing.T, _ string, w world) {
 		b := newBenchWith(t, "", assignment(0, names(0, 2)), w.declared)
 		b.pollTwo(30, window, "link_up=1,level=20", "link_up=1,level=20")
 		got := b.pollTwo(10, window, "link_up=1", "link_up=1,level=20")
-		if w.declared != nil {
-			wantLetters(t, got, w.want)
-			return
-		}
-		knownbug.Shows(t, strings.Trim(got, ".") == "", "a line whose gauge has stopped reads %s", got)
+		wantLetters(t, got, w.want)
+		wantLetters(t, b.pollTwo(5, window, "link_up=1,level=20", "link_up=1,level=20"), `\??\.+`)
 	})
 }
 

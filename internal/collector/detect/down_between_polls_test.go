@@ -2,6 +2,7 @@ package detect_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"slices"
 	"strings"
@@ -52,21 +53,27 @@ func TestALightOfZeroIsNoSignOfLifeBesideALastCause(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAYoungFlagLearnsItsFaultIfAnotherLinesFellEarly(t *testing.T) {
+func TestAYoungFlagDoesNotLearnItsFaultFromAnotherLinesEarlyFall(t *testing.T) {
+	t.Parallel()
 	const lines, first = 100, 18_000_000
-	d := detect.New(detect.Config{}, 10*time.Second)
-	for line := range lines {
-		d.AddLine(fmt.Sprint("L", line))
-	}
-	streams, p := slices.Repeat([]detect.Stream{{Metric: "wan_ok"}}, lines), 0.0
-	for poll := range 120 {
+	random := rand.New(rand.NewPCG(78, 3))
+	for _, falls := range []int{45, 41 + random.IntN(20), 60 + random.IntN(60), 120 + random.IntN(200)} {
+		d := detect.New(detect.Config{}, 10*time.Second)
 		for line := range lines {
-			fallen := line == 0 && poll >= 45 || line == 1 && poll >= 12
-			d.Take(line, &streams[line], detect.Sample{Time: time.Unix(int64(10*(first+poll)), 0), Value: pickOf(fallen, 0, 1)})
+			d.AddLine(fmt.Sprint("L", line))
 		}
-		p = d.Close(int64(first + poll))[0]
+		streams, p := slices.Repeat([]detect.Stream{{Metric: "wan_ok"}}, lines), 0.0
+		for poll := range falls + 75 {
+			for line := range lines {
+				fallen := line == 0 && poll >= falls || line == 1 && poll >= 12
+				d.Take(line, &streams[line], detect.Sample{Time: time.Unix(int64(10*(first+poll)), 0), Value: pickOf(fallen, 0, 1)})
+			}
+			p = d.Close(int64(first + poll))[0]
+		}
+		if !(p <= 1e-12) {
+			t.Errorf("its flag fell at poll %d, and 75 polls later the line has p = %g", falls, p)
+		}
 	}
-	knownbug.Shows(t, p > 1e-3, "75 polls after its flag fell, the line has p = %g", p)
 }
 
 func TestKnownIssueNothingAwaitsAStateThatGivesCausesOnlyAsUndeclaredWords(t *testing.T) {

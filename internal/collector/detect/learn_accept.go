@@ -45,7 +45,7 @@ func (d *Detector) AcceptAsOf(line int, given time.Time) (alerting bool) {
 func (d *Detector) SetAcceptances(given map[string]time.Time) { d.acceptedAt = given }
 
 func (s *series) troubled() bool {
-	return s.HeldSince != 0 || s.suspect() || s.faulty() || s.sunk() || s.addsUp() || s.errorsStayRisen() || s.hidesFaultyRow()
+	return s.HeldSince != 0 || s.suspect() || s.faulty() || s.sunk() || s.addsUp() || s.errorsStayRisen() || s.hidesFaultyRow() || s.relearntFault()
 }
 
 // noteTrouble follows a window's test. It takes whether the series was well before, and the time of its sample then.

@@ -55,10 +55,15 @@ func (s *series) maySwing(m *metric) bool {
 	if t.Peak == 0 {
 		return false
 	}
+	if s.turnedBack(m) && !noReading(s.Reader.LastValue) { // It may have alerted on its way out, but no fault that stays comes back so.
+		t.Told = false
+		return true
+	}
 	peak, noise := signs[side]*float64(t.Peak), b.tripNoise(m)
 	grown := max(m.settling(b.Home.Level+m.moveOf(float64(t.Peak), b.Home.Level))/m.settling(b.Home.Level), 1) // A tolerance may grow with the level.
 	slow := math.Abs(float64(c.Away-c.Slow)) <= swingSpeed*grown+noise
-	first := slow && t.Out >= float32(slowLeg.Seconds()) && peak >= shallowestSwing && peak <= deepestSwing*grown && c.Swings[side].Peak == 0 && !t.Late
+	gradual := slow && t.Out >= float32(slowLeg.Seconds()) && !t.tookStairs()
+	first := gradual && peak >= shallowestSwing && peak <= deepestSwing*grown && c.Swings[side].Peak == 0 && !t.Late
 	due := c.due(side, s.Reader.LastTime)
 	again := due > 0 && asDeepAs(peak, due)
 	if !first && !again || !s.inTime(m) || t.Jumps == jumpWindows || noReading(s.Reader.LastValue) {

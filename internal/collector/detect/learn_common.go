@@ -19,6 +19,9 @@ const (
 	// A finding that ties lines to their homes stands while it holds for keptShare of them.
 	keptShare = 0.45
 
+	// A metric that has stopped on over stoppedShare of its lines may be one that comes and goes.
+	stoppedShare = 0.1
+
 	// It takes outageLines for bursts that end together to be one outage.
 	outageLines = 3
 
@@ -62,6 +65,8 @@ type common struct {
 	resting   bool    // most of them stay near their anchors
 	homebound bool    // most of them, and enough, have stayed at their homes
 	bounded   bool    // nearly all of them, and enough, are on no random walk
+	// seldomStops says that at most stoppedShare of them, and one, are no longer sent.
+	seldomStops bool
 	// belowZero says that most are signals which run well below zero, so one that has only been 0 is dark.
 	belowZero bool
 	units
@@ -116,7 +121,7 @@ func (m *metric) refreshTails() {
 // advance pools the series.
 func (m *metric) advance() {
 	var all [checks]survey
-	var lines, restless, shifting, live, moving, erratic, uneven, even, below, nonzero, atHome, bounded int
+	var lines, restless, shifting, live, moving, erratic, uneven, even, below, nonzero, atHome, bounded, stopped int
 	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
 	grown := 0.0                           // lines, of which a young one counts in part
 	var readings readings
@@ -130,6 +135,7 @@ func (m *metric) advance() {
 			continue
 		}
 		c.latest, c.slowest = max(c.latest, s.Reader.LastTime), max(c.slowest, s.Reader.Interval*float32(oneIf(!s.Reader.Unconfirmed)))
+		stopped += int(oneIf(s.Until < m.latest && !s.Retired))
 		c.kinds.add(&s.Reader)
 		c.hints.add(s)
 		c.trips.add(s)
@@ -171,6 +177,7 @@ func (m *metric) advance() {
 	c.slow /= float64(max(lines, 1))
 	c.live, c.even = 2*live > lines, even > uneven
 	c.units = readings.units(m)
+	c.seldomStops = float64(stopped) <= 1+stoppedShare*float64(c.kinds.all)
 	c.belowZero = 2*below > nonzero
 	c.homebound = holdsFor(atHome, lines, 1-commonShare, m.homebound)
 	c.bounded = holdsFor(bounded, lines, boundedShare, m.bounded)

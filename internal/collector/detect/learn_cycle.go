@@ -29,8 +29,12 @@ const (
 	jumpTolerances, jumpWindows = 0.6, 2
 	// A deep swing is also a quick one, so the smoothed level may lag it by a further lagShare of the way that it has gone.
 	lagShare = 0.25
-	// No swing moves by leapTolerances between two slow polls.
-	leapTolerances = 2
+	// No swing moves by leapTolerances between two slow polls, and paceShare of the way that it has gone.
+	leapTolerances, paceShare = 2, 0.5
+	// A signal takes a step if it moves by stairTolerances between two polls, beyond its noise and a swing's speed.
+	stairTolerances = 0.4
+	// A trip has turned once it is back by a tolerance, and by turnShare of its depth.
+	turnShare = 0.1
 	// In a swing that is known, a jump is also over swingJumpShare of its depth.
 	swingJumpShare = 1.0 / 3
 )
@@ -50,6 +54,7 @@ type cycle struct {
 type trip struct {
 	From      int64   // when it left home
 	Peak      float32 // as Away
+	Stairs    float32 // how much of its way it has made in steps
 	Out, Back float32 // seconds in the middle of each way. Back is negative after a repair.
 	Alerted   bool
 	Jumps     uint8 // windows in a row that were far from the smoothed level. It stays at jumpWindows.
@@ -74,7 +79,8 @@ type swing struct {
 func (s *series) jumps(m *metric, previous float64) uint8 {
 	b, c := &s.Baseline, &s.Baseline.Home.Cycle
 	if time.Duration(s.Reader.Interval) > tripSmoothing {
-		return jumpWindows * uint8(oneIf(math.Abs(b.Last-previous) > max(b.leap(m), s.swingNoise(m))))
+		smooth := b.leap(m) + paceShare*math.Abs(previous-b.Home.Level)
+		return jumpWindows * uint8(oneIf(math.Abs(b.Last-previous) > max(smooth, s.swingNoise(m))))
 	}
 	gone := m.moveOf(float64(c.Away), b.Home.Level)
 	smooth := jumpTolerances*m.settling(b.Last) + clip*b.Noise + min(b.Step, m.step)
@@ -83,6 +89,37 @@ func (s *series) jumps(m *metric, previous float64) uint8 {
 	}
 	return (c.Trip.Jumps + 1) * uint8(oneIf(math.Abs(b.Last-b.Home.Level-gone) > max(smooth, s.swingNoise(m))))
 }
+
+// stair returns by how many tolerances a signal has just stepped, or 0 if a swing could have moved as far. The two steps of a spike cancel out.
+func (s *series) stair(m *metric, previous float64, elapsed time.Duration) float32 {
+	if !m.isSignal() {
+		return 0
+	}
+	b := &s.Baseline
+	rounding := max(min(b.Step, m.step), oneIf(!b.Fractional))
+	smooth := (stairTolerances+swingSpeed*elapsed.Hours())*m.settling(b.Last) + clip*b.Noise
+	if math.Abs(b.Last-previous) <= max(smooth, 1.5*rounding) {
+		return 0
+	}
+	return finite(b.fromHome(m) - m.tolerancesTo(previous, b.Home.Level))
+}
+
+// turnedBack reports whether a trip with no step is well on its way home again, and as gradually. A repair would have been a jump.
+func (s *series) turnedBack(m *metric) bool {
+	c := &s.Baseline.Home.Cycle
+	t, peak := &c.Trip, math.Abs(float64(c.Trip.Peak))
+	smooth := t.Jumps == 0 && t.Back >= 0 && !t.tookStairs()
+	turn := max(1, turnShare*peak)
+	if daily := max(c.Habits.Slight.depth(), c.Habits.Marked.depth(), float64(c.Swings[c.side()].Peak)); peak > 1.5*daily {
+		turn += daily // So much may come and go on top of a decay.
+	}
+	turned := peak-math.Abs(float64(c.Away)) > turn
+	stillOut := signs[c.side()]*(s.Baseline.Last-s.Baseline.Level) > 0 // Or its baseline has kept up, and this is another departure.
+	return smooth && turned && stillOut && s.inTime(m)
+}
+
+// tookStairs reports whether most of a trip's way was made in steps, as no cycle's is.
+func (t *trip) tookStairs() bool { return t.Peak != 0 && t.Stairs/t.Peak > 0.5 }
 
 // leap returns the most that a gauge moves between two polls without a step.
 func (b *baseline) leap(m *metric) float64 {
@@ -166,6 +203,7 @@ func (s *series) followCycle(m *metric, previous float64, elapsed time.Duration)
 	if peak == 0 {
 		t.From, t.Late = now, c.Record.spansADay()
 	}
+	t.Stairs += s.stair(m, previous, watched)
 	t.Peak, t.Alerted = sign*max(peak, away), t.Alerted || s.faulty()
 	if max(peak, away) < tripCounts { // So the last quarter of a deep swing's way back is no swing of its own.
 		t.Out += float32(elapsed.Seconds())

@@ -147,7 +147,7 @@ func (t *sideTest) fellYoung() bool {
 // A flag needs several samples to show a fault. So young a series would take each for a habit, or for noise, that explains the next.
 func (s *series) leftConstant(m *metric) bool {
 	b := &s.Baseline
-	young := b.Age >= settledAfter && b.Age < 2*WarmUp
+	young := b.Age >= settledAfter && b.Age < patience
 	if !young || b.Noise > 0 {
 		return false
 	}

@@ -271,6 +271,7 @@ func (s *series) accept(m *metric) {
 	if s.addsUp() { // Its past as a gauge no longer counts, so it is read as a counter.
 		s.Reader.Rises, s.Reader.Falls = settledRises, 0
 	}
+	s.Reader.Earlier = healthyRates{}
 	s.forgetBaseline()
 }
 

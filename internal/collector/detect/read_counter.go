@@ -54,7 +54,8 @@ type reader struct {
 	Blurred bool
 	Slowest float32 // its least step while it was not blurred, as a share of a lap; 0 if it had none
 
-	Span span
+	Span    span
+	Earlier healthyRates // see learn_quickened.go
 	// SwitchedAt is the time from which the samples are another poller's. No rate may be taken across it.
 	SwitchedAt int64
 }

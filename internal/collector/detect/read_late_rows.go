@@ -19,8 +19,9 @@ func (d *Detector) noteLateRows(b *batch) {
 		slots := len(d.metrics[id].bindings)
 		d.scratch.chain(samples, slots)
 		for slot := range slots {
-			if own := d.scratch.own(samples, slot); !slices.IsSortedFunc(own, byOffset) {
-				d.noteRows(ref{int32(id), int32(slot)}, own, d.moment(b))
+			r, own := ref{int32(id), int32(slot)}, d.scratch.own(samples, slot)
+			if !slices.IsSortedFunc(own, byOffset) {
+				d.noteRows(r, own, d.moment(b))
 			}
 		}
 	}
@@ -33,6 +34,12 @@ func (d *Detector) noteRows(r ref, own []sample, at *moment) {
 		return
 	}
 	slices.SortStableFunc(own, byOffset)
+	tested := stream.Sample{Time: s.Reader.LastTime, Value: s.Reader.LastValue}
+	for _, one := range own {
+		if missedItsWindow := at.timeOf(one) == tested.Time && !s.Passed; missedItsWindow && (one.value != tested.Value || o.rare().doubling != nil) {
+			d.noteDoubled(r, tested, stream.Sample{Time: tested.Time, Value: one.value})
+		}
+	}
 	for i, second := range own[1:] {
 		first := own[i]
 		if first.offset == second.offset && (first.value != second.value || o.rare().doubling != nil) {

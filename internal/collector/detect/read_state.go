@@ -102,7 +102,12 @@ func newStateLabel(m *metric, word string) *stateLabel {
 
 // read returns the code that a sample under the label stands for, if it stands for any.
 func (l *stateLabel) read(m *metric, o *binding, s stream.Sample) (code float64, counts bool) {
+	if l.unknown && !m.config.OnChange { // A change may be lost, so there the 0 must count.
+		o.editRare().Form.NoteUnknown()
+	}
 	switch zero := s.Value == 0; {
+	case zero && l.healthy && o.editRare().Form.OnlyOnesTell():
+		return profile.Unhealthy, false
 	case zero && l.healthy: // Another word may be healthy too, and then the one that is 1 tells.
 		return profile.Unhealthy, len(m.config.Healthy) == 1 && o.editRare().Form.Counts(s.Time, o.Source.Newest.Time, false)
 	case zero || s.Value == 1:

@@ -38,15 +38,16 @@ func (w worlds) runUntil(t *testing.T, hour int) (benches [2]*bench, signals [2]
 	return benches, signals, last
 }
 
-// wantAlertInBoth is for a fault that must have alerted by the hour at which the healthy world turns.
-func (w worlds) wantAlertInBoth(t *testing.T, turns int) {
+// wantAlertInBoth is for a fault that must have alerted by the hour at which the healthy world turns. That is clear within some hours.
+func (w worlds) wantAlertInBoth(t *testing.T, turns, clearWithin int) {
 	benches, signals, p := w.runUntil(t, turns)
 	if !(p <= alertAt) {
 		t.Errorf("the fault has p = %g", p)
 	}
 	benches[1].alerting(12*360, signals[1])
-	alerts := benches[0].alertsOf(12*360, signals[0])
-	knownbug.Shows(t, alerts > 0, "the healthy line alerts in %d windows after it has turned back", alerts)
+	alerts := benches[0].alertsOf(clearWithin*360, signals[0])
+	knownbug.Shows(t, alerts > 0, "the healthy line alerts in %d windows after its height, until its turn is clear", alerts)
+	benches[0].quiet((12-clearWithin)*360, signals[0])
 	benches[0].quiet(windowsADay, signals[0]) // Its next swing is known.
 }
 
@@ -57,7 +58,7 @@ func TestKnownIssueTheFirstSwingOfAQuickCycleAlerts(t *testing.T) {
 	t.Parallel()
 	evening := func(hour float64) float64 { return 10 + 20*math.Exp(-math.Pow((math.Mod(hour, 24)-12)/2.5, 2)) }
 	stays := func(hour float64) float64 { return evening(min(hour, 12)) }
-	worlds{"cpu_percent", 60, 0.3, evening, stays}.wantAlertInBoth(t, 12)
+	worlds{"cpu_percent", 60, 0.3, evening, stays}.wantAlertInBoth(t, 12, 2)
 }
 
 // A delay that was steady for a day more than doubles in the next twelve hours. It is a new daily cycle, or a decay that stays.
@@ -67,7 +68,7 @@ func TestKnownIssueACycleThatBeginsOnItsSecondDayAlerts(t *testing.T) {
 	t.Parallel()
 	cycle := func(hour float64) float64 { return 20 + 30*math.Pow(math.Sin(math.Pi*max(hour-26, 0)/24), 2) }
 	stays := func(hour float64) float64 { return cycle(min(hour, 38)) }
-	worlds{"rtt_ms", 60, 0.2, cycle, stays}.wantAlertInBoth(t, 38)
+	worlds{"rtt_ms", 60, 0.2, cycle, stays}.wantAlertInBoth(t, 38, 3)
 }
 
 // A noisy gauge is polled every five minutes, and after two days is lower by under three times its noise.

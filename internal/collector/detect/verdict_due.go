@@ -13,6 +13,14 @@ func (s *series) lapsed(m *metric, end int64) bool {
 	return m.due && late && !s.onlyZero(m)
 }
 
+// stoppedAlone reports whether an undeclared gauge has missed as many polls, while nearly every other line that had it still does.
+// So it does not come and go, as the quality of a call does.
+func (s *series) stoppedAlone(m *metric, o *binding, end int64) bool {
+	plainGauge := m.config.Measures == "" && !m.declared && !s.Reader.Counter
+	late := float32(end-s.Reader.LastTime) > stoppedPolls*s.Reader.Interval
+	return plainGauge && late && m.seldomStops && s.vanished(m, o, end)
+}
+
 // Expects reports whether a metric is due, or else optional. The test need not have met it.
 func (d *Detector) Expects(name string) (due, optional bool) {
 	if id, known := d.ids[name]; known {

@@ -32,6 +32,7 @@ const (
 	collapsed
 	addingUp
 	errorsRisen
+	relearntWorse
 	offOnABeat
 	restarting
 	probesLost
@@ -77,6 +78,7 @@ var reasons = [...]struct {
 	collapsed:      {6, "its traffic may have collapsed: if it is well, accept the line"},
 	addingUp:       {6, "it has begun to add up like a counter: if it is one, state its kind, or accept the line"},
 	errorsRisen:    {6, "its errors come more often than they did: if it is well, accept the line"},
+	relearntWorse:  {6, "its rate is far worse than before it was polled more often: if it is well, accept the line"},
 	offOnABeat:     {6, "it is far off on an exact beat: if it is a table's rows, give each a label of its own. If it is a timed job, accept the line"},
 	restarting:     {6, "it restarts too often to give a rate"},
 	unheard:        {5, "it has stopped answering, and the fault is not yet clear"},
@@ -162,6 +164,8 @@ func (s *series) whyWithheld(m *metric) reason {
 		return addingUp
 	case s.errorsStayRisen():
 		return errorsRisen
+	case s.relearntFault():
+		return relearntWorse
 	case s.hidesFaultyRow():
 		return offOnABeat
 	case s.Paced && m.role == success:
@@ -180,7 +184,7 @@ func (s *series) objectionOnceStopped(m *metric, o *binding, end int64) reason {
 		return tooEarly
 	case standby && o.Unlike >= unlikeFrom:
 		return standbyDiffers
-	case s.missed(m, o, end) && !o.sibling && m.due:
+	case s.missed(m, o, end) && !o.sibling && (m.due || !o.hidesZero(m)):
 		return dueStopped
 	case s.missed(m, o, end):
 		return siblingStopped

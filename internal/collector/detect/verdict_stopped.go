@@ -66,7 +66,7 @@ func (s *series) missed(m *metric, o *binding, end int64) bool {
 	if o.sibling || o.hidesZero(m) {
 		return s.works(m)
 	}
-	return s.lapsed(m, end)
+	return s.lapsed(m, end) || s.stoppedAlone(m, o, end)
 }
 
 func (o *binding) hidesZero(m *metric) bool {

@@ -38,7 +38,7 @@ func TestALineIsNotHealthyOnceNothingShowsThatItIsUp(t *testing.T) {
 		"its delay stops":      {sent{"rtt_ms": 20, "temperature": 40}, sent{"temperature": 40}, true},
 		"its link stops":       {sent{"ifOperStatus": 1, "temperature": 40}, sent{"temperature": 40}, true},
 		"only its link is up":  {sent{"probe_success": 1, "ifOperStatus": 1}, sent{"ifOperStatus": 1}, true},
-		"its probe goes on":    {sent{"probe_success": 1, "ifOperStatus": 1, "temperature": 40}, sent{"probe_success": 1}, false},
+		"its probe goes on":    {sent{"probe_success": 1, "ifOperStatus": 1, "temperature": 40}, sent{"probe_success": 1, "temperature": 40}, false},
 		"its probe is renamed": {sent{"probe_success": 1, "temperature": 40}, sent{"ping_loss": 0, "temperature": 40}, false},
 	} {
 		for _, others := range []sent{c.before, c.after} {
@@ -50,6 +50,20 @@ func TestALineIsNotHealthyOnceNothingShowsThatItIsUp(t *testing.T) {
 			if p := b.feedEach(3, c.before, c.before); math.IsNaN(p) && c.before["ping_result_code"] == 0 {
 				t.Errorf("%s: it is still blind once all is as before", name)
 			}
+		}
+	}
+}
+
+func TestAProbeStandsInForAnUndeclaredGaugeOnlyIfThatStopsEverywhere(t *testing.T) {
+	all, probe := map[string]float64{"probe_success": 1, "ifOperStatus": 1, "temperature": 40}, map[string]float64{"probe_success": 1}
+	for blind, others := range map[bool]map[string]float64{true: all, false: probe} {
+		b := newBench(t, 5, Config{})
+		b.feedEach(2*WarmUp, all, all)
+		if p := b.feedEach(3*WarmUp, probe, others); math.IsNaN(p) != blind {
+			t.Errorf("the others send %v, and p = %g", others, p)
+		}
+		if math.IsNaN(b.feedEach(3, all, all)) {
+			t.Error("it is still blind once all is as before")
 		}
 	}
 }

@@ -141,8 +141,7 @@ func (s *series) test(m *metric, samples []sample, at *moment, buffers *scratch)
 	}
 	quickened := s.quickened(m, samples, at)
 	if quickened && s.Skipped >= mostSkipped { // It was not just one early poll.
-		s.forgetBaseline()
-		r.Span = span{}
+		s.relearn(m)
 	}
 	before, read := r.LastValue, r.read(m, buffers.values[:0], samples, at, s.pace(m))
 	values := read.values
@@ -205,7 +204,8 @@ func (s *series) test(m *metric, samples []sample, at *moment, buffers *scratch)
 			s.Baseline.learnStep(m, before, values)
 		}
 	}
-	unsure := pace.Raised || s.mayHideFall(m) || s.sunk() || s.errorsRising(m) || s.fellInWarmUp(tests) || s.staysFarOff(m) || s.hidesFaultyRow()
+	s.checkRelearnt()
+	unsure := pace.Raised || s.mayHideFault(m) || s.fellInWarmUp(tests)
 	if m.limited() {
 		counted := func(badness []float64, total float64) (p float64) {
 			if !s.Paced || m.role != success {
@@ -248,6 +248,13 @@ func (s *series) test(m *metric, samples []sample, at *moment, buffers *scratch)
 			c.History.advance(alerting || check != limit && (s.Fault.Probation > 0 || s.shaken == probation), c.Run > 0)
 		}
 	}
+}
+
+// mayHideFault reports whether a series is in a state that its p-value says nothing of.
+func (s *series) mayHideFault(m *metric) bool {
+	trafficFell := s.mayHideFall(m) || s.sunk()
+	gaugeIsOff := s.staysFarOff(m) || s.hidesFaultyRow()
+	return trafficFell || gaugeIsOff || s.errorsRising(m) || s.relearntFault()
 }
 
 // unreadable reports whether a counter that has a baseline keeps giving no rate, as when it restarts at every other poll.

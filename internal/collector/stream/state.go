@@ -11,7 +11,15 @@ import "time"
 type Form struct {
 	Set, Changing bool
 	zeroAt        int64 // the time of the last 0 under a word that is not healthy
+	// unknownToo says that a set has a series for a failed query.
+	unknownToo bool
 }
+
+// NoteUnknown takes a sample under a word which says that the device could not tell.
+func (f *Form) NoteUnknown() { f.unknownToo = true }
+
+// OnlyOnesTell reports whether a 0 under the healthy word says nothing by itself, since it also comes with a failed query.
+func (f *Form) OnlyOnesTell() bool { return f.Set && f.unknownToo }
 
 // Counts reports whether a sample under a state's label says what the state is. Newest is the time of the last that did, or 0.
 // Spare says that it is a 0 under a word that is not healthy.
