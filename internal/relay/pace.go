@@ -59,11 +59,18 @@ func (s *series) take(e *relayed.Entry, arrived time.Duration) {
 	case s.step > int64(longestRepeat) && !s.measured():
 		s.beats = 0
 	case s.polled(), !s.repeats && !s.measured():
-	case max(s.step-before, before-s.step) <= s.step/8:
+	case s.keepsStep(before):
 		s.beats++
 	case s.beats > 0:
 		s.beats--
 	}
+}
+
+func (s *series) keepsStep(before int64) bool { return max(s.step-before, before-s.step) <= s.step/8 }
+
+// comesAgain reports whether a series seems to be polled, given the date of its last sample and its step before that.
+func (s *series) comesAgain(at, before int64) bool {
+	return s.polled() || before > 0 && s.keepsStep(before) && s.values[s.newest()].at == at
 }
 
 // revive is for a replaced series whose labels are back in use. It may now replace its successor.

@@ -179,3 +179,32 @@ func playTales(t *testing.T, random *rand.Rand) {
 		}
 	}
 }
+
+func TestARestartRepeatsNoFaultThatEndedUnderOtherLabels(t *testing.T) {
+	for _, renamed := range []string{"a", "b"} {
+		synctest.Test(t, func(t *testing.T) {
+			tw, got := newTwins(t, onChangeConfig, "L0"), ""
+			for window := range 40 {
+				job, now := "a", time.Now().Add(time.Second).UnixNano()
+				if window >= 27 {
+					job = renamed
+				}
+				if window == 31 {
+					tw.stopMember()
+					tw.member = tw.member.restarted(onChangeConfig)
+					tw.startMember()
+				}
+				tw.at(time.Second)
+				tw.write(fmt.Sprintf("link,line=L0,job=%s in_errors=7i %d", job, now))
+				if up, sent := map[int]int{0: 1, 26: 0, 27: 0, 29: 1}[window]; sent {
+					tw.write(fmt.Sprintf("link,line=L0,job=%s up=%d %d", job, up, now))
+				}
+				_, member := tw.close()
+				got += member
+			}
+			if !strings.HasSuffix(got, ".AAA...........") {
+				t.Errorf("with the job %s it reads %s", renamed, got)
+			}
+		})
+	}
+}

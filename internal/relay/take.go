@@ -16,14 +16,17 @@ func (r *Relay) Ready() bool { return r.duty.Load() != nil && !r.stopped.Load() 
 // MostSeries implements feed.Large.
 func (*Relay) MostSeries() int { return mostSeries }
 
+// lateFrom is the age at which a sample is taken to have missed its window, which only the members know.
+const lateFrom = 3 * time.Second
+
 // Take implements feed.Sink. It judges no sample: that is for each member, by its own config and the cluster's clock.
 func (r *Relay) Take(samples []feed.Sample, _ bool, receipt *feed.Receipt) {
 	var counts [outcomeCount]int
 	var examples [outcomeCount]*feed.Sample
 	now := unixNow() // A write that waits for the lock is not dated later for that.
 	r.mu.Lock()
-	if receipt.Keep == nil {
-		receipt.Keep = r.keeper(r.place + 1)
+	if receipt.Synced == nil {
+		receipt.Synced = r.keeper(r.place + 1)
 	}
 	for i := range samples {
 		what := r.takeLocked(&samples[i], receipt, now)
@@ -32,6 +35,7 @@ func (r *Relay) Take(samples []feed.Sample, _ bool, receipt *feed.Receipt) {
 	}
 	r.mu.Unlock()
 
+	receipt.Missed = receipt.Missed || !receipt.Newest.IsZero() && time.Since(receipt.Newest) > lateFrom
 	r.account(taken, counts[taken], "")
 	if s := examples[unassigned]; s != nil {
 		receipt.Unwanted += counts[unassigned]
@@ -61,7 +65,11 @@ func (r *Relay) takeLocked(sample *feed.Sample, receipt *feed.Receipt, now time.
 		e.Value += r.bases[s]
 	}
 	s.heardInRun = true
+	changes, step := s.count == 0 || s.holds(math.Float64bits(e.Value), e.Word) != 0, s.step
 	r.passOnLocked(s, &e, now)
+	if changes && !s.comesAgain(e.At, step) {
+		receipt.Keep = receipt.Synced
+	}
 	r.logLocked(s, &e)
 	if s.line.streams == nil {
 		return unassigned
@@ -127,7 +135,7 @@ func (r *Relay) commitLocked() {
 	}
 }
 
-// keeper returns a Receipt.Keep for a write whose samples have places from some one on.
+// keeper returns a Receipt.Synced for a write whose samples have places from some one on.
 func (r *Relay) keeper(first uint64) func() error {
 	last := sync.OnceValue(func() uint64 {
 		r.mu.Lock()

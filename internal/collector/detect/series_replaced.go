@@ -99,9 +99,10 @@ func (d *Detector) bequeathAtOnce(line int) {
 }
 
 // inheritReach is for a link that turns out to have worked. A verdict that it got as an unused port no longer stands.
+// Its samples so far left no sign of trouble, so a repeat of one would alert anew, even after the repair.
 func (s *series) inheritReach() {
 	if s.Reach == unreached {
-		s.Until = s.Reader.LastTime
+		s.Until, s.Reader.TroubledFrom = s.Reader.LastTime, s.Reader.LastTime+1
 	}
 	s.Reach = reached
 }

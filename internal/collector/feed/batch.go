@@ -91,6 +91,9 @@ func (b *batch) spoil(s *Series) {
 
 func (b *batch) deliver() {
 	if b.count > 0 {
+		if last := b.samples[b.count-1].Time; last.After(b.receipt.Newest) {
+			b.receipt.Newest = last
+		}
 		b.sink.Take(b.samples[:b.count], b.local, &b.receipt)
 		b.count = 0
 	}

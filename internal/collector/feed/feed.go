@@ -49,6 +49,8 @@ type Receipt struct {
 	Keep func() error
 	// Synced, if set, waits until the other samples are on the disk. After ErrSlowDisk they may yet get there, and it can be called again.
 	Synced func() error
+	// Newest is the latest time among a few of them, by the sender's clock.
+	Newest time.Time
 	// Missed says that some of them came after their window had closed.
 	Missed bool
 	// LastWindow is the last in which any of them counts. Reported is set with Synced, and says whether a window's report has been sent.

@@ -121,7 +121,7 @@ func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *
 			this.parsed = parse(body, b)
 		})
 	}
-	failure := rc.queues.saveInTime(from, &this, len(body))
+	failure := rc.queues.saveInTime(r.RemoteAddr, &this, len(body))
 	if errors.Is(failure, errFallingBehind) {
 		return this, failure
 	}

@@ -49,8 +49,12 @@ func (a *attempt) futile(underWay bool) bool {
 	if a.first.Keep != nil || a.Keep != nil { // The next run needs a change of state too.
 		return false
 	}
-	reported := a.first.Reported != nil && a.first.Reported(a.first.LastWindow)
-	return reported && !underWay || a.outlived()
+	return a.wasReported() && !underWay || a.outlived()
+}
+
+// wasReported says whether the windows of an earlier attempt's samples all have been.
+func (a *attempt) wasReported() bool {
+	return a.first.Reported != nil && a.first.Reported(a.first.LastWindow)
 }
 
 // parsed is what a protocol's answer needs from its parser.
