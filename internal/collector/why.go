@@ -26,6 +26,8 @@ type reasons struct {
 	paused map[string]bool
 	// recovering has those that had none only because they have not been calm for long enough.
 	recovering map[string]bool
+	// unpolled has those that were down, and have had none since their samples stopped.
+	unpolled map[string]bool
 	// answered has for how many windows in a row the shared addresses of some lines have passed.
 	answered map[string]int
 	// off has those that were off in the last window.
@@ -83,6 +85,9 @@ func (r *reasons) find(window int64, line string) []wire.Reason {
 	if window == wire.Now && r.recovering[line] {
 		return []wire.Reason{{Metric: wire.Recovering}}
 	}
+	if window == wire.Now && r.unpolled[line] {
+		return []wire.Reason{{Metric: wire.Unpolled}}
+	}
 	found, _ := r.recent.Find(window, line)
 	if len(found) == 0 && r.hungUp[line] {
 		return hungUp
@@ -104,7 +109,7 @@ func (c *Collector) keepReasons() {
 	found := slices.Grow(c.placeReasonsLocked(), len(r.notable))
 	witnesses := c.witnessesLocked()
 	paused, awaited, hungUp := map[string]bool{}, map[string]bool{}, map[string]bool{}
-	recovering := map[string]bool{}
+	recovering, unpolled := map[string]bool{}, map[string]bool{}
 	for _, v := range r.notable {
 		if math.IsNaN(v.p) {
 			if name := r.lineTable.lines[v.line]; !r.off[name] && c.memory.Doubt(name).Reason == memory.Recovering {
@@ -112,6 +117,9 @@ func (c *Collector) keepReasons() {
 			}
 			if !r.off[r.lineTable.lines[v.line]] && c.detector.Paused(v.line) {
 				paused[r.lineTable.lines[v.line]] = true
+			}
+			if name := r.lineTable.lines[v.line]; !r.off[name] && c.detector.Unpolled(v.line) {
+				unpolled[name] = true
 			}
 			if r.off[r.lineTable.lines[v.line]] && c.detector.HungUp(v.line) {
 				hungUp[r.lineTable.lines[v.line]] = true
@@ -134,7 +142,7 @@ func (c *Collector) keepReasons() {
 	defer c.reasons.mu.Unlock()
 	c.noteOffLocked(r)
 	c.notePollsLocked(r)
-	c.reasons.witnesses, c.reasons.recovering = witnesses, recovering
+	c.reasons.witnesses, c.reasons.recovering, c.reasons.unpolled = witnesses, recovering, unpolled
 	c.reasons.paused, c.reasons.off, c.reasons.hungUp, c.reasons.awaited = paused, r.off, hungUp, awaited
 	c.reasons.recent.Add(r.window, found, max(256<<10, reasonBytes*len(r.lineTable.lines)))
 }

@@ -293,6 +293,9 @@ func (p *pass) step(ctx context.Context, window int64) error {
 	w.Paused = func(lines lineset.Set) lineset.Set {
 		return p.blindBecause(ctx, lines, func(_ uint32, why wire.Reason) bool { return why.Metric == wire.Paused })
 	}
+	w.Unpolled = func(lines lineset.Set) lineset.Set {
+		return p.blindBecause(ctx, lines, func(_ uint32, why wire.Reason) bool { return why.Metric == wire.Unpolled })
+	}
 	w.Mending = func(lines lineset.Set) lineset.Set { return p.blindBecause(ctx, lines, isMending) }
 	w.AroundOutage = func(last int64, visit func(incident.Hindsight)) {
 		if err := p.aroundOutage(last, visit); err != nil && !gone(err) {

@@ -2,17 +2,16 @@ package detect_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/stream"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -76,9 +75,41 @@ func TestAYoungFlagDoesNotLearnItsFaultFromAnotherLinesEarlyFall(t *testing.T) {
 	}
 }
 
-func TestKnownIssueNothingAwaitsAStateThatGivesCausesOnlyAsUndeclaredWords(t *testing.T) {
-	got := tellCauses("uppp", wordedONU, quickPings)
-	knownbug.Shows(t, strings.Contains(got, "A"), "a power cut's pings alert with no cause awaited: %s", got)
+func TestAStateThatGivesCausesOnlyAsUndeclaredWordsIsAwaitedForOnePoll(t *testing.T) {
+	wordedONU := causePoller{wordedONU.metric, 6, maps.Clone(wordedONU.values)}
+	wordedONU.values['x'] = wordedONU.values['u']
+	port := causePoller{"ifOperStatus", 6, map[byte]detect.Sample{'u': {Word: "up"}, 'c': {Word: "down"}}}
+	for _, c := range []struct {
+		state       causePoller
+		story, want string
+	}{
+		{wordedONU, "uppp", `\.{6}w{3}o+`},
+		{wordedONU, "uccc", `\.{6}w{3}S+`},
+		{wordedONU, "uxxx", `\.{6}w{3}A+`},
+		{port, "uccc", `\.{6}A+`},
+	} {
+		if got := tellCauses(c.story, c.state, quickPings); !regexp.MustCompile("^" + c.want + "$").MatchString(got) {
+			t.Errorf("%s, %s: %s, want %s", c.state.metric, c.story, got, c.want)
+		}
+	}
+}
+
+func TestALineThatWasOffIsUnpolledOnlyOnceItsSamplesStop(t *testing.T) {
+	const first = 18_000_000
+	d := detect.New(must.Get(detect.ParseConfig([]byte("version: 1"))), 10*time.Second)
+	d.SetLines([]string{"its node goes dark", "it starts"})
+	streams := slices.Repeat([]detect.Stream{{Metric: ztePhase.metric}}, 2)
+	for w := range 130 {
+		for line := range streams {
+			if w < 110 || line == 1 {
+				d.Take(line, &streams[line], detect.Sample{Time: time.Unix(int64(10*(first+w)), 0), Value: pickOf(w < 100, 4, pickOf(w < 110, 5, 1))})
+			}
+		}
+		d.Close(int64(first + w))
+		if early, late := w < 110 && d.Unpolled(0), w > 112 && !d.Unpolled(0); early || late || d.Unpolled(1) {
+			t.Fatalf("in window %d, the lines are unpolled: %t and %t", w, d.Unpolled(0), d.Unpolled(1))
+		}
+	}
 }
 
 func TestALastCauseThatChangedInABacklogCountsOnlyIfItsLineHasNotAnsweredSince(t *testing.T) {

@@ -75,7 +75,7 @@ func (d *Detector) markFollowed(tested [][]sample) (found bool) {
 			found = found || p.followed[line]
 		}
 	}
-	anyDeclares := slices.ContainsFunc(d.metrics, func(m *metric) bool { return m.config.Causes.Any() })
+	anyDeclares := slices.ContainsFunc(d.metrics, func(m *metric) bool { return m.givesCauses() })
 	for id, m := range d.metrics {
 		if !anyDeclares && !m.isState() && m.config.Measures != profile.Cause { // Its samples begin none, and are many.
 			continue
@@ -102,7 +102,7 @@ func (d *Detector) beginsDowntime(line int, m *metric, one sample) bool {
 }
 
 func (d *Detector) declaresCauses(line int) bool {
-	return slices.ContainsFunc(d.index[line].refs, func(r ref) bool { return d.metrics[r.metric].config.Causes.Any() })
+	return slices.ContainsFunc(d.index[line].refs, func(r ref) bool { return d.metrics[r.metric].givesCauses() })
 }
 
 // eventsOf returns a line's in time order. They are valid until the next call.

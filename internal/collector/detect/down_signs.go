@@ -305,9 +305,9 @@ func (s *lineSigns) anyLink(holds func(w *witness) bool) bool {
 	return false
 }
 
-// awaitsState reports whether a state with codes for causes was up when it was last polled, which was before some time.
+// awaitsState reports whether a state that can give causes was up when it was last polled, which was before some time.
 func (s *lineSigns) awaitsState(before int64) bool {
-	return slices.ContainsFunc(s.witnesses, func(w witness) bool { return w.m.config.Causes.Any() && s.awaits(&w, before) })
+	return slices.ContainsFunc(s.witnesses, func(w witness) bool { return w.m.givesCauses() && s.awaits(&w, before) })
 }
 
 // awaitsOwnState is that for the state which goes with a metric that measures a cause.

@@ -64,8 +64,27 @@ func (d *Detector) levelAwaitsState(line int) bool {
 	signs := lineSigns{now: end - 1}
 	return slices.ContainsFunc(d.witnessesOf(line, down, end), func(w witness) bool {
 		polled := !w.m.bindings[w.series.slot].onChange(w.m)
-		return polled && (hasPolledWord || w.m.config.Causes.Any()) && signs.awaits(&w, fell)
+		return polled && (hasPolledWord || w.m.givesCauses()) && signs.awaits(&w, fell)
 	})
+}
+
+// givesCauses reports whether a metric has codes for causes, or is a state whose words may be such. A profile knows its metrics' words.
+func (m *metric) givesCauses() bool {
+	return m.config.Causes.Any() || m.worded && m.role == linkState && m.config.Profile == ""
+}
+
+// Unpolled reports whether a line that has lately been down has a polled state, and no sample of any kind is coming any more.
+// A modem that is slow to start has no verdict either, but its state is still polled.
+func (d *Detector) Unpolled(line int) bool {
+	down := d.downtimeOf(line)
+	if down == nil {
+		return false
+	}
+	d.Learn()
+	end := (d.buffer.closed + 1) * d.buffer.length
+	witnesses := d.witnessesOf(line, down, end)
+	isPolledState := func(w witness) bool { return w.m.role == linkState && !w.m.bindings[w.series.slot].onChange(w.m) }
+	return slices.ContainsFunc(witnesses, isPolledState) && !slices.ContainsFunc(witnesses, func(w witness) bool { return end <= w.until })
 }
 
 // HungUp reports whether a line was off in the last window only because its modem ended its session.

@@ -177,7 +177,7 @@ func (t *Tracker) unexcused() lineset.Mask {
 	afterPower := t.diary.between(topicUnexcused, t.window-young+1, t.window).Bitmap()
 	return func(at int) uint64 {
 		if lines := afterPower.Word(at) | t.uncovered.Word(at); lines != 0 {
-			return lines & t.history.gone(at)
+			return lines&t.history.gone(at) | afterPower.Word(at)&t.history.longDark(at)
 		}
 		return 0
 	}

@@ -49,13 +49,22 @@ func (h *history) wentOff(windows int) lineset.Mask {
 	}
 }
 
-// foundOff gives those that have lately been found off after a long time with no word on them. They may have been off for long.
+// foundOff gives those that have lately been found off after lastingDark windows with no word on them. They may have been off for long.
 func (h *history) foundOff(at int) uint64 {
 	lines := h.off.now(at) &^ h.off.windows[2*recent].Word(at)
 	if lines == 0 {
 		return 0
 	}
-	return lines &^ (h.off.between(at, 2*recent, Memory) | h.wentOff(young)(at))
+	return lines &^ (h.off.between(at, 2*recent, 2*recent+lastingDark) | h.wentOff(young)(at))
+}
+
+// longDark gives the lines that have been neither off nor had a verdict for lastingDark windows.
+func (h *history) longDark(at int) uint64 {
+	lines := h.dark(at)
+	for age := 1; age < lastingDark && lines != 0; age++ {
+		lines &= h.blind.word(at, age) &^ h.off.windows[age].Word(at)
+	}
+	return lines
 }
 
 // offSince gives the lines that have been off in some window, or in a later one.

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -35,7 +36,7 @@ func (t *Tracker) unexcuse(lines lineset.Set) {
 // takeDarkSinceOff gives a blind incident those of some lines that were off when its place went dark. They count as blind
 // only Memory windows later, and are no news then.
 func (s side) takeDarkSinceOff(dark lineset.Set) {
-	dark = dark.In(s.diary.between(topicUnexcused, s.window-young+1, s.window).Word)
+	dark = dark.In(s.diary.between(topicUnexcused, s.window-young+1, s.window).Word).In(s.history.gone)
 	then := s.window - Memory
 	for _, c := range s.cases {
 		if len(dark) == 0 || !s.admits(c) || c.Scattered || c.Severity != Critical {
@@ -85,6 +86,41 @@ func (t *Tracker) releaseDark(c *tracked) {
 	t.move(nil, parts...)
 	justLost := h.lost(shortestDark, shortestDark)
 	t.unexcuse(linesOfParts(parts).In(func(at int) uint64 { return ^justLost(at) }))
+}
+
+// releaseUnpolled lets go of the power cuts' lines that have stayed blind since their node's samples stopped.
+// Only their collectors can tell those from modems that are slow to start.
+func (t *Tracker) releaseUnpolled(unpolled func(lineset.Set) lineset.Set) {
+	if unpolled == nil || t.history.deferred&1 != 0 {
+		return
+	}
+	var parts []part
+	for _, c := range t.cases {
+		if c.Kind == Power {
+			parts = append(parts, c.parts(math.MinInt64, t.history.longDark)...)
+		}
+	}
+	nodes := t.topology.byTier(tierNode, linesOfParts(parts))
+	maps.DeleteFunc(nodes, func(_ site, lines lineset.Set) bool { return lines.Len() < t.policy.PageLines })
+	if len(nodes) == 0 {
+		return
+	}
+	order := fullestFirst(nodes)
+	order = order[:min(len(order), askedAtMost/askedFirst)]
+	var asked, dark lineset.Set
+	for _, node := range order {
+		asked = asked.Union(sampleOf(nodes[node], askedFirst))
+	}
+	stopped := unpolled(asked)
+	for _, node := range order {
+		if 2*stopped.CountIn(nodes[node].Word) > asked.CountIn(nodes[node].Word) {
+			dark = dark.Union(nodes[node])
+		}
+	}
+	for _, p := range parts {
+		t.move(nil, p.with(p.Lines.In(dark.Word)))
+	}
+	t.diary.note(entry{topicUnexcused, t.window}, young, dark)
 }
 
 // releasePowered lets go of all that are left on a port whose power is back.

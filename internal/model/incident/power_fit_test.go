@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -135,6 +136,31 @@ func TestSilenceHoldsAPageForAMinuteAtMostAndBeginsNoWait(t *testing.T) {
 		s.answer(wire.CauseUnanswered)
 		if got := s.windowsToPage(func(int) seen { return dead }); got != want || s.holder(0).Cause != "" {
 			t.Errorf("after %d windows of waiting, it pages in %d more: %q", awaited, got, s.titles())
+		}
+	}
+}
+
+// Modems that are slow to start go from off to blind too, but their states are still polled.
+func TestANodeThatGoesDarkInAPowerCutPagesOnceAfterTwoMinutes(t *testing.T) {
+	for stopped, pages := range map[bool]int{true: 1, false: 0} {
+		s, cut := newScene(t, 10*node), powerCut(span(0, node), 1)
+		playDark := func(windows int) {
+			for range windows {
+				w := s.record(seen{blind: span(0, node)})
+				w.Unpolled = func(lines lineset.Set) lineset.Set { return lines.Where(func(uint32) bool { return stopped }) }
+				s.step(w)
+			}
+		}
+		s.play(10, cut)
+		playDark(11)
+		s.expectPages(0)
+		if playDark(1); s.pages() != pages {
+			t.Errorf("its samples have stopped: %t, and the incidents are %q", stopped, s.titles())
+		}
+		playDark(6)
+		s.play(60, cut)
+		if power := s.holder(0); s.pages() != pages || power.Kind != incident.Power || power.Lines != node {
+			t.Errorf("its samples had stopped: %t, and once they are back the incidents are %q", stopped, s.titles())
 		}
 	}
 }

@@ -32,6 +32,8 @@ type Window struct {
 	Paused func(lineset.Set) lineset.Set
 	// Mending, if set, returns those and the ones that are being learnt, or have yet to be calm for long enough, as after an evacuation.
 	Mending func(lineset.Set) lineset.Set
+	// Unpolled, if set, returns those of a few blind lines that were down, and whose samples have since stopped.
+	Unpolled func(lineset.Set) lineset.Set
 	// Repaired, if set, reports whether most of a place's collectors have lately vouched for its repair. It must not wait for them.
 	Repaired func(Repair) bool
 	// Faulty, if set, reports whether a line's fault is still active. One at a shared address ends without a verdict.
@@ -149,6 +151,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	t.forget()
 	t.releaseWell()
 	t.releaseOff()
+	t.releaseUnpolled(w.Unpolled)
 	if t.rewired {
 		t.rewired = false
 		t.rescope()

@@ -25,12 +25,14 @@ const (
 // The value of WarmingUp is the seconds between the line's polls. Paused says that it works, but has failed too often to pass yet.
 // Recovering says that it may have been faulty, and has not been calm for long enough.
 // AddressAnswers says that the address at which it failed answers again, though perhaps for another line.
+// Unpolled says that it was down, and its samples have since stopped.
 const (
 	Now            = 0
 	WarmingUp      = "warming up"
 	Paused         = "fault paused"
 	Recovering     = "recovering"
 	AddressAnswers = "shared address answers"
+	Unpolled       = "no longer polled"
 )
 
 // A Why is an aggregator's question why a line was an outlier in a recent window, or a collector's answer.
