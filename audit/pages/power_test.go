@@ -13,6 +13,7 @@ func TestAPowerCutExplainsOnlyWhatFitsItWheneverTheAlertsCome(t *testing.T) {
 		"cut n0/p0-1/8-15; wait 45; cut n0/p1/4-15; wait 1; cut n0/p1/16-23; outage 40 0; power n0/p0 0 0",
 		"power n0/p0 0 3; wait 1; repair n0/p0; cut n0/p0/0",
 		"power n0/p0 0 3; wait 2; failover; repair n0/p0; cut n0/p0/0",
+		"power n0/p2 0 3; wait 1; dark n0",
 		"late 12; power n0 3 0",
 		"power n0/p0 0 0; wait 4; repair n0/p0; wait 1; dark n0/p0",
 	} {

@@ -83,10 +83,10 @@ func (t *Tracker) askOfAlerts(window int64, lines lineset.Set) map[uint32]wire.C
 }
 
 // stillAwaited returns the lines that waited at their last alert, and have none now: their reports are late, or the cluster is
-// out, or they are back. Their earlier alerts count for nothing meanwhile.
+// out, or they are back. Their earlier alerts count for nothing meanwhile. Those that have gone blind are asked about as such.
 func (t *Tracker) stillAwaited() lineset.Set {
 	h := &t.history
-	return t.awaited.In(func(at int) uint64 { return h.alerted(at) &^ (h.clear.Word(at) | h.alerts.word(at, 0)) })
+	return t.awaited.In(func(at int) uint64 { return h.alerted(at) &^ (h.clear.Word(at) | h.alerts.word(at, 0) | h.gone(at)) })
 }
 
 // recallAwaited finds the lines that waited under the last leader, and have not alerted since.
