@@ -10,6 +10,7 @@
 
 **Tests.** `TestAnEpochThatIsActivatedLateHasAWholeCutoff`.
 
-**What is left.** An aggregator takes the epochs that it knows at its start for old ones. If it then leads, it does not put off that cutoff.
+**What is left.** An aggregator takes the epochs that it knows at its start for old ones. If it then leads, it does not put off that cutoff (K3).
+That loses no fault any more: `TestAnEpochThatIsActivatedLateHasAWholeCutoffUnderALeaderThatRestartsThen` passes with no change, and even with the fix above taken out. The likely reason is that a list now waits for a committee with no view.
 
 **Cost.** Up to 10 s more for those windows.

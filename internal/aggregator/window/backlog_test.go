@@ -174,6 +174,18 @@ func TestAJumpOfTheClustersTimeLosesNoWindow(t *testing.T) {
 
 // Commits stall for 40 s, with an epoch's activation among them. Collectors then hear of it, and report its windows again.
 func TestAnEpochThatIsActivatedLateHasAWholeCutoff(t *testing.T) {
+	activateLate(t, func(*rig) {})
+}
+
+func TestAnEpochThatIsActivatedLateHasAWholeCutoffUnderALeaderThatRestartsThen(t *testing.T) {
+	activateLate(t, func(r *rig) {
+		r.restart(2)
+		r.elect(2)
+		time.Sleep(5 * time.Second)
+	})
+}
+
+func activateLate(t *testing.T, then func(*rig)) {
 	scenario(t, func(t *testing.T, r *rig) {
 		const stall = 40 * time.Second
 		r.trip.Store(uint64(stall))
@@ -183,6 +195,7 @@ func TestAnEpochThatIsActivatedLateHasAWholeCutoff(t *testing.T) {
 		r.locked(func() { r.Must(t, statetest.ChangeLines(r.Head(), "line\nnew\n")...) })
 		next := r.Head().Newest()
 		r.window = next.First
+		then(r)
 		time.Sleep(2 * time.Second)
 		for i, committee := range next.Committees {
 			for _, collector := range committee.Members {

@@ -64,6 +64,7 @@ type rig struct {
 	reports map[sent]wire.Findings   // that collectors would send again
 	asked   map[sent][]uint64        // by whom, before they had a report
 	asks    int
+	restart func(id uint64) // It forgets what it has heard of epochs and peers.
 	// decided and alerted have when each set and each late alert was committed.
 	decided map[int64]time.Time
 	alerted map[uint32]time.Time
@@ -99,10 +100,26 @@ func scenarioOf(t *testing.T, lines int, schedule wire.Schedule, outage time.Dur
 		for id := uint64(1); id <= 5; id++ {
 			r.nodes[id] = r.newNode(ctx, id)
 		}
-		for _, node := range r.nodes {
-			go node.Run(ctx)
+		var stops [6]func()
+		start := func(id uint64) {
+			running, cancel := context.WithCancel(ctx)
+			stops[id] = cancel
+			go r.nodes[id].Run(running)
 		}
-		r.elect(1)
+		r.elect(1) // First, or a node that looked before then would count its time with a leader from its next look.
+		for id := range r.nodes {
+			start(id)
+		}
+		r.restart = func(id uint64) {
+			stops[id]()
+			synctest.Wait()
+			n := r.nodes[id]
+			n.mu.Lock()
+			n.announced = nil
+			clear(n.peers)
+			n.mu.Unlock()
+			start(id)
+		}
 		synctest.Wait() // Or a second election of the same node could reach it first.
 		play(t, r)
 		r.elect(0)
