@@ -301,7 +301,11 @@ func (j *judge) checkEnds() *failure {
 		})
 		ended := !slices.ContainsFunc(j.pages(), func(other page) bool { return other.incident == p.incident })
 		edited := slices.ContainsFunc(p.lines, func(line int) bool { return j.sightOf(line).silenced || j.sightOf(line).condition == retired })
-		if ended && !p.past && !edited && 2*len(left) > j.height[p.incident] {
+		height := j.height[p.incident]
+		if p.reason() == forFault { // It rang for ten at least, though some may be in rules' pages or blind.
+			height = max(height, pageLines)
+		}
+		if ended && !p.past && !edited && 2*len(left) > height {
 			return j.fail(endsEarly, "%v has ended, with %s still down", p, describe(left))
 		}
 	}

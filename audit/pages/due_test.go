@@ -291,7 +291,7 @@ func (j *judge) checkPlaces() *failure {
 			// A page that is firing counts its new lines and those that return apart.
 			for _, returned := range []bool{false, true} {
 				alike := those(untold, func(line int) bool { return !j.inFiringPage(line) || j.debtOf(line).returns > 1 == returned })
-				if lines := j.outageAmong(alike, c); lines != nil {
+				if lines := j.outageAmong(alike, c); lines != nil && !(returned && j.fewOfFiringPage(alike)) {
 					return j.fail(placeUnpaged, "%s are down, and nobody has been paged for them", describe(lines))
 				}
 			}
@@ -374,6 +374,14 @@ func (j *judge) failedWithMany(line int) bool {
 	return len(those(j.cast, func(other int) bool {
 		return j.sightOf(other).down() && j.sightOf(other).at.node() == node && j.debtOf(other).due >= due-leavesAfter
 	})) >= pageLines
+}
+
+// fewOfFiringPage reports whether some lines are all in one page that is firing, and under 5% of it. It need not ring again for their return.
+func (j *judge) fewOfFiringPage(lines []int) bool {
+	return slices.ContainsFunc(j.pages(), func(p page) bool {
+		outside := slices.ContainsFunc(lines, func(line int) bool { return !slices.Contains(p.lines, line) })
+		return p.rule == "" && p.firing() && !outside && len(lines) < j.height[p.incident]/20
+	})
 }
 
 // inFiringPage reports whether a line is in a place's page that is firing.

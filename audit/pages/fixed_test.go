@@ -31,6 +31,8 @@ func TestStoriesThatOnceFailedPass(t *testing.T) {
 		"cut n0/p0-2/10-13; wait 1; ack; repair n0/p2; wait 10; outage 20 0",
 		"spare n0/p2 90 42; cut n0/p2/8-15; wait 4; dark n0",
 		"splitters; cut n0/p0/16-21; wait 1; outage 1 0; cut n0/p0/24-27; wait 1; repair n0/p0",
+		"silence n0-3 60; cut n1/p0; wait 1; repair n1/p0; move n1/p0",
+		"dark n0/p0/8-15; silence n0/p0/8-15 60; wait 23; cut n0/p0/0-7",
 	} {
 		t.Run(text, func(t *testing.T) {
 			t.Parallel()

@@ -63,6 +63,12 @@ func (t *Tracker) standsWithLent(c *tracked) bool {
 	return len(c.lent) > 0 && lines >= t.policy.PageLines && dominant(lines, c.Height)
 }
 
+// lostItsLenders reports whether a place has paged with too few lines of its own, and has no more than half of a page's left in all.
+func (t *Tracker) lostItsLenders(c *tracked) bool {
+	small := c.Kind == Fault && c.pagedForPlace() && c.Height < t.policy.PageLines
+	return small && 2*(c.Lines+c.borrowed()) <= t.policy.PageLines && t.sibling(c) == nil
+}
+
 // countLent has each place's incident count the lines of rules' pages that it would have taken.
 func (s side) countLent() {
 	if !slices.ContainsFunc(s.cases, func(c *tracked) bool { return c.Ruled }) {

@@ -134,3 +134,14 @@ func TestScatteredFaultsHideNoLinesOfAPortFromALabelsRule(t *testing.T) {
 	s.play(60, seen{clear: slices.Concat(span(0, 3), others)})
 	s.expectPages(1, "port region-0/node-0/port-0 3 tier=vip")
 }
+
+func TestOneLineKeepsNoPageOpenOnceTheRulesLinesThatMadeItsTenAreRepaired(t *testing.T) {
+	s := newCarrier(t, 10*node, "page: [{by: splitter, share: 75%, lines: 4}]")
+	s.play(2, seen{clear: span(0, 8)})
+	s.play(60, seen{clear: span(0, 10)})
+	s.expectPages(2, "port region-0/node-0/port-0 8 splitter=S0", "port region-0/node-0/port-0 2")
+	s.play(30, seen{clear: span(8, 2)})
+	if s.expectPages(2); s.holder(8).Lines != 1 {
+		t.Errorf("%q", s.titles())
+	}
+}

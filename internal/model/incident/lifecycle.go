@@ -246,7 +246,7 @@ func (t *Tracker) waitsForFault(blind *tracked) bool {
 func (t *Tracker) pagesWithSibling(c *tracked, lines int) bool {
 	blind := t.sibling(c)
 	return c.Kind == Fault && blind != nil && blind.Severity != Critical && blind.Lines < t.policy.PageLines &&
-		lines+c.borrowed()+blind.count(t.history.dark) >= t.policy.PageLines
+		lines+c.borrowed()+blind.count(t.ungraced(t.history.dark)) >= t.policy.PageLines
 }
 
 // sibling returns the incident that has the other kind of trouble in the same place, or nil.

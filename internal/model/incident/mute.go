@@ -43,7 +43,8 @@ type muting struct {
 // It needs no silence that lapsed SilenceMemory windows before that of the next Step or Late. A Tracker that is never told mutes nothing.
 func (t *Tracker) Heed(silences []Silence, now time.Time, inventory *topology.Inventory) {
 	m, inForce := &t.muting, InForce(silences, now)
-	same := m.inForce != nil && inventory == m.inventory && slices.EqualFunc(inForce, m.inForce.silences, func(a, b Silence) bool { return a.ID == b.ID })
+	edited := inventory != m.inventory
+	same := m.inForce != nil && slices.EqualFunc(inForce, m.inForce.silences, func(a, b Silence) bool { return a.ID == b.ID })
 	m.inForce, m.inventory = IndexSilences(inForce), inventory
 	before := m.begun
 	m.begun, m.briefs = make([]Silence, 0, len(before)), nil
@@ -61,10 +62,12 @@ func (t *Tracker) Heed(silences []Silence, now time.Time, inventory *topology.In
 	if !slices.EqualFunc(m.begun, before, sameTurn) { // The end of a silence changes neither index.
 		m.byEnd, m.ofSource = nil, nil
 	}
-	if same {
+	if edited || !same {
+		t.muteCovered()
+	}
+	if same { // Lines that an edit takes out of a silence are judged by the next window.
 		return
 	}
-	t.muteCovered()
 	for _, c := range t.cases {
 		if t.window != 0 && t.awaitsRelease(c) && t.overran(c).calls {
 			t.mark(c, Mute{})
@@ -197,7 +200,8 @@ func (t *Tracker) overran(c *tracked) (o overrun) {
 			o.waits = o.waits || t.silenced == nil || e.Lines.CountIn(t.silenced.Word) < e.Lines.Len()
 			continue
 		}
-		alerted := e.Lines.In(t.alertedSince(e.due))
+		// A line that is moved out of its silence has no minute. But if it is well, its last alerts were the work's.
+		alerted := e.Lines.In(t.alertedSince(e.due)).In(func(at int) uint64 { return t.history.faulty(at) | ^t.history.workedOn.Word(at) })
 		dark := e.Lines.In(func(at int) uint64 { return t.history.dark(at) | t.history.undecided[0].Word(at) })
 		if stillCut {
 			dark = dark.Union(e.Lines.In(t.history.off.now))

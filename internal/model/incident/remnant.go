@@ -23,7 +23,7 @@ func (t *Tracker) handOverRemnants(paused func(lineset.Set) lineset.Set) {
 	working := t.pausedRemnants(paused)
 	for _, c := range slices.Clone(t.cases) {
 		hasRemnants := c.Kind == Blind || c.Kind == Fault && c.Severity == Critical
-		if c.Lines == 0 || !hasRemnants || !t.spent(c) || dominant(c.count(t.history.mending)+working[c], c.Lines) {
+		if c.Lines == 0 || !hasRemnants || !t.spent(c) && !t.lostItsLenders(c) || dominant(c.count(t.history.mending)+working[c], c.Lines) {
 			continue
 		}
 		if t.wouldPageAgain(c, LinesOf(c.cohorts)) || t.standsWithLent(c) {
