@@ -291,7 +291,8 @@ func (j *judge) checkPlaces() *failure {
 			// A page that is firing counts its new lines and those that return apart.
 			for _, returned := range []bool{false, true} {
 				alike := those(untold, func(line int) bool { return !j.inFiringPage(line) || j.debtOf(line).returns > 1 == returned })
-				if lines := j.outageAmong(alike, c); lines != nil && !(returned && j.fewOfFiringPage(alike)) {
+				excused := returned && j.fewOfFiringPage(alike)
+				if lines := j.outageAmong(alike, c); lines != nil && !excused {
 					return j.fail(placeUnpaged, "%s are down, and nobody has been paged for them", describe(lines))
 				}
 			}
