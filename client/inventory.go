@@ -187,6 +187,8 @@ type InventoryResult struct {
 	FirstWindow int64  `json:"first_window,omitempty"`
 	// Unknown are the lines that KnownOnly passed over, and those that a newer edit has retired.
 	Unknown Names `json:"unknown,omitzero"`
+	// Returned are those of Added that had been retired. They are judged by their old baselines.
+	Returned Names `json:"returned,omitzero"`
 	// Displaced are the lines that it leaves blind, since other lines were given their addresses later.
 	Displaced Names `json:"displaced,omitzero"`
 	// NewLabels are names that no line had before. One may be a misspelt column.

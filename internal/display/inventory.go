@@ -31,6 +31,9 @@ func InventoryResult(w io.Writer, r client.InventoryResult, dryRun bool) {
 	if r.Unknown.Count > 0 {
 		fmt.Fprintf(w, "Passed over as unknown: %d, such as %s\n", r.Unknown.Count, Plain(r.Unknown.First[0]))
 	}
+	if r.Returned.Count > 0 {
+		fmt.Fprintf(w, "Back from retirement, with any old baselines: %s. If one is another subscriber's now, accept it.\n", firstNames(r.Returned))
+	}
 	if r.Displaced.Count > 0 {
 		fmt.Fprintf(w, "Blind, since other lines have their addresses: %s\n", firstNames(r.Displaced))
 	}

@@ -264,6 +264,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		lines = newLineEdit(before, editor().Build(), edits)
 	}
 	result.Added, result.Retired = names(lines.LinesAdded, lines.after.Name), names(lines.LinesRetired, before.Name)
+	result.Returned = lines.returned()
 	result.Unchanged, result.NewLabels = int(rows)-result.Unknown.Count-result.Changed.Count-result.Added.Count, head.Facts.NewLabels(edits.All)
 	result.Risks = slices.Concat(retirementRisk(len(lines.LinesRetired), before), placeRisk(lines), lines.identityRisks(head), lines.undoRisks(head, &stamps))
 	refusedAnyway := len(result.Risks) > 0 && !p.acceptRisks
@@ -276,6 +277,20 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		result.Risks, result.Displaced = append(result.Risks, risks...), p.displaced(after, lines.after, head.NextRevision())
 	}
 	return lines, result, cmp.Or(err, lines.check(head))
+}
+
+// returned names the added lines that had been retired.
+func (e lineEdit) returned() (lines client.Names) {
+	if noneRetired := e.before.Count() == e.before.Len(); noneRetired {
+		return lines
+	}
+	for _, line := range e.LinesAdded {
+		name := e.after.Name(line)
+		if _, known := e.before.Lookup(name); known {
+			addName(&lines, name)
+		}
+	}
+	return lines
 }
 
 func listed(lines []string) client.Names {

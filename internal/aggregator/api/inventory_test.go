@@ -37,6 +37,19 @@ func TestAPutChangesOnlyWhatItNamesAndIsSafeToRepeat(t *testing.T) {
 	}
 }
 
+func TestAPutNamesTheLinesThatReturnFromRetirement(t *testing.T) {
+	t.Parallel()
+	c := start(t, apitest.Options{Inventory: must.Get(topology.ReadInventory(strings.NewReader("line,node\nA,n\nB,n\n"), nil))})
+	ana := newCaller(t, c, 0, principal.Editor)
+	ana.expect(200, http.MethodPatch, "/v1/inventory", `{"retire":["A"],"accept_risks":true}`)
+	if got := ana.put(200, `{"line":"C","node":"n"},{"line":"A"},{"line":"B"}`); !strings.Contains(got, `"returned":{"count":1,"first":["A"]}`) {
+		t.Errorf("the put gave %s", got)
+	}
+	if got := ana.put(200, `{"line":"D","node":"n"},{"line":"A"}`); strings.Contains(got, "returned") {
+		t.Errorf("a put that brings no line back gave %s", got)
+	}
+}
+
 func TestAnEditWithAWrongRowIsRefusedWhole(t *testing.T) {
 	t.Parallel()
 	c := apitest.New(t, apitest.Options{})

@@ -1927,6 +1927,7 @@ components:
         retired: {$ref: '#/components/schemas/Names'}
         unchanged: {type: integer}
         unknown: {$ref: '#/components/schemas/Names', description: "The lines that `known_only` passed over, and those that a newer edit has retired."}
+        returned: {$ref: '#/components/schemas/Names', description: "Those of `added` that had been retired. They are judged by their old baselines."}
         displaced: {$ref: '#/components/schemas/Names'}
         epoch: {type: integer, format: int64, description: "The epoch in which lines are added, retired or given another place."}
         first_window: {type: integer, format: int64, description: "Its first window. Addresses, ping limits and labels change at once."}
