@@ -1,5 +1,7 @@
 package detect
 
+import "slices"
+
 // A counter that is polled far more often must learn its noise afresh: see quickened. But its mean rate does not depend on the polls.
 // So the rates that were healthy are kept through that warm-up, or a fault that began in it would be learnt as normal.
 
@@ -11,18 +13,25 @@ type healthyRates struct {
 
 // relearn begins that warm-up.
 func (s *series) relearn(m *metric) {
-	b, y := &s.Baseline, s.lastReference(m)
-	kept := healthyRates{Until: s.Reader.LastTime}
-	switch {
-	case s.Reader.Earlier.Until != 0: // The present baseline may be a fault's.
-		kept = s.Reader.Earlier
-	case m.errors():
-		kept.Most = y.anchor + 2*max(y.bound, y.harm[high]+y.least)
-	case s.traffic(m) && max(m.use, b.Sessions.Use) == steadyUse && b.Noise < erraticAt*b.Level:
-		kept.Least = b.Least
+	kept := s.Reader.Earlier
+	if kept.Until == 0 { // Otherwise the present baseline may be a fault's.
+		kept = s.healthyRates(m)
 	}
 	s.forgetBaseline()
 	s.Reader.Span, s.Reader.Earlier = span{}, kept
+}
+
+func (s *series) healthyRates(m *metric) healthyRates {
+	b, y := &s.Baseline, s.lastReference(m)
+	rates := healthyRates{Until: s.Reader.LastTime}
+	if most := b.Most + 2*max(y.bound, y.harm[high]+y.least); slices.Contains(m.sides, high) && most < MaxValue {
+		rates.Most = most
+	}
+	steady := max(m.use, b.Sessions.Use) == steadyUse && b.Noise < erraticAt*b.Level
+	if steady && s.traffic(m) {
+		rates.Least = b.Least
+	}
+	return rates
 }
 
 func (h *healthyRates) exclude(rate float64) bool {
@@ -37,14 +46,21 @@ func (s *series) relearnt() bool {
 }
 
 // checkRelearnt follows a window's test. The earlier rates are dropped once the new baseline agrees with them.
-func (s *series) checkRelearnt() {
-	if earlier := &s.Reader.Earlier; earlier.Until != 0 && s.Baseline.Age >= WarmUp && !earlier.exclude(s.Baseline.Level) {
-		*earlier = healthyRates{}
+// It reports whether that baseline is a fault's which is now over, and so must be learnt once more.
+func (s *series) checkRelearnt() (repaired bool) {
+	earlier, b := &s.Reader.Earlier, &s.Baseline
+	if earlier.Until == 0 || b.Age < WarmUp {
+		return false
 	}
+	if !s.Reader.Counter || !earlier.exclude(b.Level) {
+		*earlier = healthyRates{}
+		return false
+	}
+	return !earlier.exclude(b.Last)
 }
 
-// relearntFault reports whether the new baseline is a fault by the earlier one, and the counter is still there. Its line is blind until it is back, or accepted.
+// relearntFault reports whether the new baseline is a fault by the earlier one. Its line is blind until it is back, or accepted.
 func (s *series) relearntFault() bool {
 	earlier := &s.Reader.Earlier
-	return earlier.Until != 0 && s.Reader.Counter && s.relearnt() && earlier.exclude(s.Baseline.Level) && earlier.exclude(s.Baseline.Last)
+	return earlier.Until != 0 && s.Reader.Counter && s.relearnt() && earlier.exclude(s.Baseline.Level)
 }

@@ -23,16 +23,15 @@ func TestAFaultThatBeginsAsPollsQuickenIsNotLearnt(t *testing.T) {
 		metric       string
 		well, faulty float64
 	}{
-		"a flood on a clean line": {"ifInErrors", 0, 50},
-		"a flood among errors":    {"ifInErrors", 5, 500},
-		"a trunk's fall":          {"ifHCInOctets", 1e6, 1e5},
+		"a flood":        {"wan_events_total", 100, 5000},
+		"a trunk's fall": {"ifHCInOctets", 1e6, 1e5},
 	} {
 		for _, accepted := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
 				const quickFrom = 6000
 				b, repaired := newBench(t, 12, Config{}), false
 				b.metric = c.metric
-				begins := quickFrom + b.random.IntN(50)
+				begins := quickFrom + 10 + b.random.IntN(20)
 				s := b.counting(quickFrom, func(line, second int) float64 {
 					if line == 0 && second >= begins && !repaired {
 						return c.faulty

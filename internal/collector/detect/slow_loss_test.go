@@ -113,17 +113,22 @@ func TestAnOutageThatOnlyPausedIsBlindFromItsSecondLossAndAlertsAtItsFourth(t *t
 	}
 }
 
-func TestTwoLostPollsSoonAfterPartialLossDoNotAlert(t *testing.T) {
+func TestThreeLostPollsSoonAfterPartialLossDoNotAlert(t *testing.T) {
 	t.Parallel()
-	b, up, lost := newProbes(t, 4), every(60, constant(1)), every(60, with(constant(0), constant(1)))
-	b.alertsOf(6*30, up)
-	for range 20 {
-		b.alertsOf(6, up)
-		b.alertsOf(6, lost)
-	}
-	b.alerting(6, lost)
-	b.alertsOf(6*12, up)
-	for _, polled := range []signal{lost, up, lost, up} {
-		b.quiet(6, polled)
+	up, lost := every(60, constant(1)), every(60, with(constant(0), constant(1)))
+	for answered := 12; answered < 60; answered += 3 {
+		b := newProbes(t, 4)
+		b.alertsOf(6*30, up)
+		for range 4 {
+			b.alertsOf(6, up)
+			b.alertsOf(6*3, lost)
+		}
+		b.alerting(1, lost)
+		b.alertsOf(6*answered-1, up)
+		for range 3 * 6 {
+			if p := b.next(lost)[0]; p <= suspectAt {
+				t.Fatalf("after %d answers, p = %g", answered, p)
+			}
+		}
 	}
 }

@@ -204,7 +204,10 @@ func (s *series) test(m *metric, samples []sample, at *moment, buffers *scratch)
 			s.Baseline.learnStep(m, before, values)
 		}
 	}
-	s.checkRelearnt()
+	if s.checkRelearnt() {
+		s.forgetBaseline()
+		return
+	}
 	unsure := pace.Raised || s.mayHideFault(m) || s.fellInWarmUp(tests)
 	if m.limited() {
 		counted := func(badness []float64, total float64) (p float64) {
