@@ -66,7 +66,7 @@ func (c netboxCommand) pass(ctx context.Context, cluster *client.Client, sync ne
 		return riskRefused(plan.Risk)
 	}
 	if n := len(plan.Kept); n > 0 {
-		fmt.Fprintf(os.Stderr, "Kept for their faults: %d. %s.\n", n, strings.Join(plan.Kept[:min(n, 10)], ". "))
+		fmt.Fprintf(os.Stderr, "Kept for now: %d. %s.\n", n, strings.Join(plan.Kept[:min(n, 10)], ". "))
 	}
 	edit := client.InventoryEdit{Retire: plan.Retire}
 	for _, row := range plan.Put {

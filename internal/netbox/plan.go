@@ -22,7 +22,7 @@ type Plan struct {
 	Unchanged int
 	// Skipped says why some objects cannot be lines. Their lines are left as they are, so that one slip holds up no other line's address.
 	Skipped []error
-	// Kept says which faulty lines are not retired or renamed yet, since that would end their incidents.
+	// Kept says which lines are not retired or renamed yet, since that would end their incidents, or another line has the name.
 	Kept []string
 	// Risk is set if it retires so many lines that somebody must look first.
 	Risk error
@@ -30,30 +30,46 @@ type Plan struct {
 
 // Plan reads the whole list, and compares it with the inventory. If any request fails, there is no plan.
 //
-// A line is the object of its name, so a device can be replaced. Only if there is none is it the object that it was synced from.
+// A line is the object of its name, so a device can be replaced. If there is none, or that has a line of its own under
+// another name, it is the object that it was synced from.
 func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error]) (Plan, error) {
 	listed, err := s.read(ctx)
 	if err != nil {
 		return Plan{}, err
 	}
 	var plan Plan
-	var unlisted []client.Line
+	var unlisted, contested []client.Line
+	renamed := map[*entry]bool{}
 	own := 0
 	for line, err := range inventory {
 		if err != nil {
 			return Plan{}, err
 		}
-		named := listed.byName[line.Line]
-		if named != nil {
+		named, source := listed.byName[line.Line], line.Labels[SourceLabel]
+		if source == s.Source {
+			own++
+			if object := listed.objectOf(line); object != nil && object != named {
+				renamed[object] = true
+			}
+		}
+		switch {
+		case source == s.Source && named == nil:
+			unlisted = append(unlisted, line)
+		case named == nil:
+		case source == s.Source && listed.objectOf(line) != named:
+			contested = append(contested, line)
+		case source != "" && source != s.Source:
+			named.err = fmt.Errorf("that line belongs to the sync %q", source)
+			fallthrough
+		default:
 			named.match(line)
 		}
-		switch source := line.Labels[SourceLabel]; {
-		case source == s.Source:
-			if own++; named == nil {
-				unlisted = append(unlisted, line)
-			}
-		case source != "" && named != nil:
-			named.err = fmt.Errorf("that line belongs to the sync %q", source)
+	}
+	for _, line := range contested {
+		if named := listed.byName[line.Line]; renamed[named] {
+			named.awaitsName, unlisted = true, append(unlisted, line)
+		} else {
+			named.match(line)
 		}
 	}
 	for _, e := range listed.entries {
@@ -66,12 +82,13 @@ func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error])
 		return Plan{}, err
 	}
 	for _, line := range unlisted {
-		plan.settle(line, listed.byObject[line.Labels[ObjectLabel]], faulty[line.Line])
+		plan.settle(line, listed.objectOf(line), faulty[line.Line])
 	}
 	for _, e := range listed.entries {
 		switch {
 		case e.err != nil:
 			plan.Skipped = append(plan.Skipped, fmt.Errorf("NetBox's object %d (line %.200q): %w", e.id, e.row.Line, e.err))
+		case e.awaitsName && !e.found: // A new device has taken its former line.
 		case e.agrees:
 			plan.Unchanged++
 		default:
@@ -97,7 +114,7 @@ func (s Sync) faultyLines() (map[string]bool, error) {
 	return faulty, nil
 }
 
-// settle deals with one of the sync's lines whose name is not listed. Its object is nil if that is not listed either.
+// settle deals with one of the sync's lines whose name is not listed, or has passed to another line's object. Its object is nil if that is not listed either.
 func (p *Plan) settle(line client.Line, object *entry, faulty bool) {
 	renamed := object != nil && !object.found
 	switch {
@@ -105,10 +122,13 @@ func (p *Plan) settle(line client.Line, object *entry, faulty bool) {
 	case faulty && renamed:
 		p.Kept = append(p.Kept, fmt.Sprintf("%q is faulty, so it becomes %q only once it is well", line.Line, object.row.Line))
 		object.match(line)
+	case renamed && object.awaitsName:
+		p.Kept = append(p.Kept, fmt.Sprintf("%q becomes %q in a pass after that name is free", line.Line, object.row.Line))
+		object.match(line)
 	case faulty:
 		p.Kept = append(p.Kept, fmt.Sprintf("%q is no longer listed, but is faulty, so it stays until it is well or you retire it", line.Line))
 	case renamed:
-		object.row = withFactsOf(line, object.row)
+		object.row.Labels = append(object.row.Labels, facts.Label{Name: facts.FormerNameLabel, Value: line.Line}) // The cluster carries the rest over.
 		fallthrough
 	default:
 		p.Retire = append(p.Retire, line.Line)
@@ -118,25 +138,6 @@ func (p *Plan) settle(line client.Line, object *entry, faulty bool) {
 // match makes a line the entry's own.
 func (e *entry) match(line client.Line) {
 	e.row.Line, e.found, e.agrees = line.Line, true, agree(e.row, line)
-}
-
-// withFactsOf fills in what a row leaves out from the line that it replaces.
-func withFactsOf(line client.Line, row topology.Row) topology.Row {
-	place := row.Placed(placeOf(line))
-	row.Region, row.Node, row.Port = &place.Region, &place.Node, &place.Port
-	if address, err := facts.ParseAddress(line.Address); err == nil && row.Address == nil && line.AddressTakenBy == "" {
-		row.Address = &address
-	}
-	if limit, stated := facts.NewPingLimit(line.PingLimit); stated && row.PingLimit == nil {
-		row.PingLimit = &limit
-	}
-	row.Labels = append(row.Labels, facts.Label{Name: facts.FormerNameLabel, Value: line.Line})
-	for name, value := range line.Labels {
-		if !slices.ContainsFunc(row.Labels, func(l facts.Label) bool { return l.Name == name }) {
-			row.Labels = append(row.Labels, facts.Label{Name: name, Value: value})
-		}
-	}
-	return row
 }
 
 func placeOf(line client.Line) topology.Place {

@@ -5,9 +5,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -17,6 +19,11 @@ type inventory map[string]client.Line
 func (v inventory) follow(plan Plan) {
 	for _, row := range plan.Put {
 		line := v[row.Line]
+		for _, label := range row.Labels {
+			if label.Name == facts.FormerNameLabel && slices.Contains(plan.Retire, label.Value) {
+				line = v[label.Value]
+			}
+		}
 		if line.Labels == nil {
 			line.Labels = map[string]string{}
 		}
@@ -82,6 +89,50 @@ func TestNoPassEndsAFaultLosesAFactOrTakesAnothersLine(t *testing.T) {
 			if s.devices[at]["name"] = []any{nil, "foreign", fmt.Sprint("new-", pass), fmt.Sprint("new-", pass)}[random.IntN(4)]; pass%5 == 4 {
 				s.devices = slices.Delete(s.devices, at, at+1)
 			}
+		}
+	}
+}
+
+// Devices take each other's names, in chains and in rings. A ring's lines keep their names.
+func TestALineStaysWithItsDeviceWhenNamesPassAmongThem(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		s, random, lines := newStandIn(t, 6), rand.New(rand.NewPCG(seed, 1)), inventory{}
+		s.sync.Columns = map[string]string{"address": ""}
+		pass := func() Plan {
+			plan := must.Get(s.plan(t, slices.Collect(maps.Values(lines))))
+			lines.follow(plan)
+			return plan
+		}
+		pass()
+		for _, line := range lines {
+			line.Labels["born"] = line.Labels[ObjectLabel]
+		}
+		dead := lines["L1"]
+		s.sync.Faulty = func(yield func(client.Line, error) bool) { yield(dead, nil) }
+		for at, name := range random.Perm(9)[:len(s.devices)] {
+			s.devices[at]["name"] = fmt.Sprint("L", name+1)
+		}
+		var last Plan
+		for range len(s.devices) + 1 {
+			last = pass()
+			for _, line := range lines {
+				if line.Labels["born"] != line.Labels[ObjectLabel] || len(lines) != len(s.devices) || lines["L1"].Labels["born"] != dead.Labels["born"] {
+					t.Fatalf("seed %d: %v", seed, lines)
+				}
+			}
+		}
+		misnamed := 0
+		for _, d := range s.devices {
+			if name := d["name"].(string); !strings.HasSuffix(lines[name].Labels[ObjectLabel], fmt.Sprint("/", d["id"])) {
+				if _, taken := lines[name]; !taken && d["id"] != s.devices[0]["id"] {
+					t.Errorf("seed %d: device %v has not taken the free name %s", seed, d["id"], name)
+				}
+				misnamed++
+			}
+		}
+		if len(last.Kept) != misnamed || len(last.Put)+len(last.Retire) > 0 {
+			t.Errorf("seed %d: %d lines have old names, and the last pass is %+v", seed, misnamed, last)
 		}
 	}
 }

@@ -41,6 +41,8 @@ type entry struct {
 	err error
 	// found says that its line is in the inventory, and agrees that it needs no put.
 	found, agrees bool
+	// awaitsName says that it has been renamed, and another of the sync's lines still has that name.
+	awaitsName bool
 }
 
 // A listing has the entries in NetBox's order.
@@ -48,6 +50,9 @@ type listing struct {
 	entries          []*entry
 	byName, byObject map[string]*entry
 }
+
+// objectOf returns the object from which a line was synced, or nil.
+func (l listing) objectOf(line client.Line) *entry { return l.byObject[line.Labels[ObjectLabel]] }
 
 // read leaves alone a column whose field an object lacks, as with a key of config_context. A field that no object fills is misspelt.
 func (s Sync) read(ctx context.Context) (listing, error) {

@@ -12,4 +12,7 @@ Ending every session whose groups are absent would have been simpler. But a prov
 **Test.** `TestASessionEndsWithItsHoldersRole` has five more rows. Its row "the provider does not say" was this bug, and now has a userinfo that never had groups. Another reader reviewed that.
 
 **Cost.** One more request at each sign-in, of a second at most. The grant has one more optional field.
-A session from 0.7.0, or one whose trial got no clear answer, still goes on in the first two cases.
+A session from 0.7.0 still goes on in the first two cases.
+
+**What the fix left.** So did one whose trial got no clear answer, as a second tester showed (`ops4-session-outlasts-role-after-slow-userinfo`). Absent groups now end such a session, and four more rows of that test show it.
+That costs a new sign-in after five minutes, if the userinfo failed at the sign-in and the provider never repeats the groups.

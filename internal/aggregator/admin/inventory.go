@@ -155,18 +155,6 @@ func (p *patch) displaced(known *facts.Table, lines *topology.Inventory, revisio
 	}), lines.Name)
 }
 
-// renamable returns, by name, the lines that the patch retires and that a put may give as its former name.
-// It leaves out the faulty ones, whose addresses it is a risk to hand on.
-func (p *patch) renamable(head *state.Head) map[string]uint32 {
-	lines, leaving := head.Newest().Inventory, map[string]uint32{}
-	for _, name := range p.retire {
-		if id, issued := lines.Lookup(name); issued && lines.Active(id) && !head.Faults.Has(id) {
-			leaving[name] = id
-		}
-	}
-	return leaving
-}
-
 // plan returns what the patch changes of a head.
 func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryResult, err error) {
 	before := head.Newest().Inventory
@@ -176,7 +164,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 	var stamps paged.List[topology.Stamp]
 	var rows uint32
 	keys := state.KeyMaker{Adds: !p.knownOnly}
-	renamable, live := p.renamable(head), head.Facts.Scanning()
+	leaving, live := p.leaving(before), head.Facts.Scanning()
 	p.numbers = putNumbers{lines: before, byName: map[string]uint32{}}
 	for put, err := range p.put {
 		if err != nil {
@@ -189,11 +177,15 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		}
 		var was topology.Place
 		id, issued := before.Lookup(row.Line)
-		known, former, stated := issued && before.Active(id), id, row.Address
+		known, former := issued && before.Active(id), id
+		old, renames := leaving.renamedBy(row)
 		var doubtful state.Aspects
 		if known {
 			doubtful = p.newer.Trim(&row)
+		} else if renames {
+			row = inherit(row, head, old)
 		}
+		stated := row.Address
 		named := aspectsOf(row)
 		switch {
 		case !known && p.newer.CameOrWent(row.Line):
@@ -232,10 +224,8 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		if issued && !known {
 			edit.Returns = new(former)
 		}
-		for _, label := range row.Labels {
-			if old, leaves := renamable[label.Value]; leaves && !known && label.Name == facts.FormerNameLabel {
-				edit.Address, edit.Renames = stated, new(old)
-			}
+		if renames && !known && !head.Faults.Has(old) {
+			edit.Address, edit.Renames = stated, new(old)
 		}
 		if differs || cmp.Or(edit.Returns, edit.Renames) != nil || head.LargeEdit != nil { // It may differ from that edit, which it must overrule.
 			puts.Add(edit)

@@ -203,3 +203,29 @@ func TestALineThatIsPutBackByHandBelongsToNoSync(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+// The sender states nothing that it has read, so it undoes no lease or label that has come since.
+func TestARenamedLineHasJustTheFactsOfTheOldOne(t *testing.T) {
+	t.Parallel()
+	c, ana := withFacts(t)
+	must.Get(c.Replicas[0].Submit(t.Context(), &state.TrackFaults{}))
+	c.Decide(nil, nil)
+	editor, random, name := c.Client(principal.Editor), rand.New(rand.NewPCG(11, 12)), "L4"
+	read := func() client.Line { return all(t, editor.Inventory(t.Context(), client.LineQuery{Line: name}))[0] }
+	for round := range 40 {
+		pick := func(values ...string) string { return values[random.IntN(len(values))] }
+		ana.put(200, fmt.Sprintf(`{"line":%q,"address":"192.0.2.%d","port":%q,"tier":%q,"ping_limit":%s}`,
+			name, 100+round, pick("a", "b"), pick("", "hospital", "shop"), pick("0", "20")))
+		want, old := read(), name
+		for name == old {
+			name = pick("L4", "M4", "N4")
+		}
+		must.Get(editor.EditInventory(t.Context(), client.InventoryEdit{
+			Retire: []string{old}, Put: client.LinePuts{{Line: name, Labels: map[string]string{"former_name": old}}},
+		}))
+		got := read()
+		want.Labels["former_name"] = old
+		same(t, fmt.Sprint("round ", round), fmt.Sprint(got.Node, got.Port, got.Address, got.PingLimit, got.Labels), fmt.Sprint(want.Node, want.Port, want.Address, want.PingLimit, want.Labels))
+		c.Decide(nil, nil)
+	}
+}

@@ -536,7 +536,7 @@ paths:
     patch:
       operationId: editInventory
       tags: [editor]
-      summary: Add, change and retire lines, all or none. It is safe to repeat. A 400 names the first wrong row.
+      summary: Add, change and retire lines, all or none. It is safe to repeat. A 400 names the first wrong row. A new line whose label `former_name` names one that the edit retires gets what its row leaves out from that one.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/InventoryEdit'}}}

@@ -40,16 +40,26 @@ type grant struct {
 type userInfo string
 
 const (
+	// infoUnknown is in the grants that 0.7.0 stored.
 	infoUnknown   userInfo = ""
 	infoHasGroups userInfo = "groups"
+	// infoUnanswered gave no clear answer, and the ID token had the groups. Wherever they are absent later, the person must sign in again.
+	infoUnanswered userInfo = "unanswered"
 	// infoUseless refused the aggregator or gave no groups, so only ID tokens have them.
 	infoUseless userInfo = "useless"
 )
 
+func (u userInfo) mayHaveGroups() bool { return u == infoHasGroups || u == infoUnanswered }
+func (u userInfo) mayLackGroups() bool { return u == infoUseless || u == infoUnanswered }
+
 // tryUserInfo is for a person who has just signed in, and so has groups. No sign-in may fail for it, or wait long.
-func (p *Provider) tryUserInfo(ctx context.Context, d *discovery, tokens *oauth2.Token) userInfo {
-	if d.UserInfoEndpoint() == "" {
+func (p *Provider) tryUserInfo(ctx context.Context, d *discovery, id *oidc.IDToken, tokens *oauth2.Token) userInfo {
+	var signed claims
+	switch {
+	case d.UserInfoEndpoint() == "":
 		return infoUseless
+	case id.Claims(&signed) == nil && signed.find(p.config.GroupsClaim) == nil: // They have just come from there.
+		return infoHasGroups
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience/5)
 	defer cancel()
@@ -59,7 +69,7 @@ func (p *Provider) tryUserInfo(ctx context.Context, d *discovery, tokens *oauth2
 	case err != nil && (strings.HasPrefix(err.Error(), "401") || strings.HasPrefix(err.Error(), "403")): // go-oidc keeps only the status's text.
 		return infoUseless
 	case err != nil || info.Claims(&said) != nil:
-		return infoUnknown
+		return infoUnanswered
 	case said.find(p.config.GroupsClaim) == nil:
 		return infoUseless
 	}
@@ -78,11 +88,11 @@ func SameHolder(one, other []byte) bool {
 }
 
 // firstGrant returns nil if the provider gave no refresh token.
-func (p *Provider) firstGrant(ctx context.Context, d *discovery, subject string, tokens *oauth2.Token) []byte {
+func (p *Provider) firstGrant(ctx context.Context, d *discovery, id *oidc.IDToken, tokens *oauth2.Token) []byte {
 	if tokens.RefreshToken == "" {
 		return nil
 	}
-	return grant{Subject: subject, RefreshToken: tokens.RefreshToken, UserInfo: p.tryUserInfo(ctx, d, tokens)}.encode()
+	return grant{Subject: id.Subject, RefreshToken: tokens.RefreshToken, UserInfo: p.tryUserInfo(ctx, d, id, tokens)}.encode()
 }
 
 // Recheck asks whether the person with a Person.Grant still has a name and a role.
@@ -184,7 +194,7 @@ func (p *Provider) refreshedClaims(ctx context.Context, d *discovery, tokens *oa
 		}
 		if all, err := p.gatherClaims(ctx, d, id, tokens); err == nil {
 			return all, nil
-		} else if id.Claims(&said) != nil || did != infoUseless && said.find(p.config.GroupsClaim) == nil {
+		} else if id.Claims(&said) != nil || !did.mayLackGroups() && said.find(p.config.GroupsClaim) == nil {
 			return nil, err
 		}
 		return said, nil // The userinfo could have added no groups.
@@ -193,7 +203,7 @@ func (p *Provider) refreshedClaims(ctx context.Context, d *discovery, tokens *oa
 	if err != nil {
 		return nil, fmt.Errorf("the provider sent no ID token, and its userinfo failed: %.400s", err.Error())
 	}
-	if info.Claims(&said) != nil || did != infoHasGroups && said.find(p.config.GroupsClaim) == nil {
+	if info.Claims(&said) != nil || !did.mayHaveGroups() && said.find(p.config.GroupsClaim) == nil {
 		return nil, fmt.Errorf("the provider sent no ID token, and its userinfo lacks %q", p.config.GroupsClaim)
 	}
 	return said, nil

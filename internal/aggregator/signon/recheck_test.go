@@ -73,11 +73,15 @@ func TestASessionEndsWithItsHoldersRole(t *testing.T) {
 		onlyInfo, goesOn bool
 		// infoHasNone says that the userinfo has never had groups, and infoRefuses that it has never answered.
 		infoHasNone, infoRefuses, noName bool
+		// infoBlips says that it failed at the sign-in alone, and infoFails that it always gives a server's error.
+		infoBlips, infoFails bool
 	}{
 		"unchanged": {groups: "noc", goesOn: true}, "promoted": {groups: "admins", goesOn: true},
 		"demoted": {groups: "staff"}, "in no group": {},
 		"demoted, by userinfo": {groups: "staff", onlyInfo: true}, "the provider does not say": {onlyInfo: true, infoHasNone: true, goesOn: true},
 		"in no group, by userinfo": {onlyInfo: true}, "in no group, by the ID token alone": {infoRefuses: true},
+		"in no group, after a blip": {onlyInfo: true, infoBlips: true}, "unchanged, after a blip": {groups: "noc", onlyInfo: true, infoBlips: true, goesOn: true},
+		"in no group, beside a broken userinfo": {infoFails: true}, "unchanged, beside a broken userinfo": {groups: "noc", infoFails: true, goesOn: true},
 		"unchanged, by the ID token alone": {groups: "noc", infoRefuses: true, goesOn: true},
 		"in no group, and not named":       {groups: []string{}, noName: true}, "unchanged, and not named": {groups: "noc", noName: true, goesOn: true},
 	} {
@@ -90,7 +94,18 @@ func TestASessionEndsWithItsHoldersRole(t *testing.T) {
 			if test.infoRefuses {
 				r.standIn(mockoidc.UserinfoEndpoint, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { say(w, http.StatusUnauthorized, nil) })
 			}
+			var failing atomic.Bool
+			if failing.Store(test.infoBlips || test.infoFails); failing.Load() {
+				r.standIn(mockoidc.UserinfoEndpoint, func(w http.ResponseWriter, request *http.Request, next http.Handler) {
+					if failing.Load() {
+						say(w, http.StatusServiceUnavailable, nil)
+					} else {
+						next.ServeHTTP(w, request)
+					}
+				})
+			}
 			token := must.Get(r.signIn(holder)).Token
+			failing.Store(test.infoFails)
 			r.standIn(mockoidc.TokenEndpoint, func(w http.ResponseWriter, request *http.Request, next http.Handler) {
 				holder.signed["groups"] = test.groups
 				if test.noName {

@@ -149,7 +149,7 @@ func (p *Provider) Finish(ctx context.Context, proof client.SignIn) (person Pers
 			person, err = p.config.person(id.Subject, said)
 		}
 		if err == nil {
-			person.Grant = p.firstGrant(ctx, d, id.Subject, tokens)
+			person.Grant = p.firstGrant(ctx, d, id, tokens)
 		}
 		return err
 	})

@@ -1,0 +1,13 @@
+# A sync ended a dead line's ticket when its name passed to another device
+
+**Found by** a tester, as `ops4-netbox-passed-on-name-ends-fault`. 0.7.0 has it too.
+
+**How it showed.** A dead device was renamed, and a healthy one took its name. The line got the healthy one's address, its ticket resolved, and the dead device became a new line that never alerted.
+
+**Cause.** A line went to the object of its name first, so that a device can be replaced.
+
+**Fix.** An object that has a line of its own takes no other. It is renamed in a pass after the name is free.
+
+**Test.** `TestALineStaysWithItsDeviceWhenNamesPassAmongThem`, on 30 seeds.
+
+**Cost.** A chain of names takes a pass for each link, and a ring stays as it is until one of them gets another name. Each pass says so. A spare that is synced already no longer takes over a subscriber's line by taking its name.
