@@ -33,6 +33,9 @@ func TestStoriesThatOnceFailedPass(t *testing.T) {
 		"splitters; cut n0/p0/16-21; wait 1; outage 1 0; cut n0/p0/24-27; wait 1; repair n0/p0",
 		"silence n0-3 60; cut n1/p0; wait 1; repair n1/p0; move n1/p0",
 		"dark n0/p0/8-15; silence n0/p0/8-15 60; wait 23; cut n0/p0/0-7",
+		"cut n0; wait 1; repair n0; cut n0/p0-1/16-23; wait 10; dark n0/p0",
+		"cut n0/p0/16-31; wait 1; repair n0/p0/16-31; wait 8; cut n0/p0-1/24-27",
+		"schools; cut n1/p1/12; wait 45; cut n0-2/p0-1; move n1/p1/10-13",
 	} {
 		t.Run(text, func(t *testing.T) {
 			t.Parallel()

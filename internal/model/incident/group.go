@@ -291,7 +291,7 @@ func unlikely(count int, expected, sites float64) bool {
 // convincing reports whether lines that are not sure one by one are sure together.
 func (g *grouping) convincing(b *branch) bool {
 	if g.leftover {
-		return dominant(b.loose, b.size) && b.loose >= g.PageLines
+		return dominant(b.loose, b.size) && (b.loose >= g.PageLines || g.kind == Fault && b.dense())
 	}
 	if g.kind == Blind {
 		return dominant(b.loose, b.size)

@@ -187,13 +187,17 @@ func (s side) pieces(c *cluster) []*tracked {
 		if p.from == nil || p.from.gathers() || !p.from.Scattered && p.from.site.tier > c.site.tier {
 			continue
 		}
-		if taken[p.from] += p.Lines.Len(); taken[p.from] == p.from.Lines {
+		// A few lines that are back in a page must not take it to a wider place, which would ring.
+		fewAreBack := c.lines < s.policy.PageLines && p.from.site != c.site && p.from.isRelapsedPage()
+		if taken[p.from] += p.Lines.Len(); taken[p.from] == p.from.Lines && !fewAreBack {
 			pieces = append(pieces, p.from)
 		}
 	}
 	slices.SortFunc(pieces, func(a, b *tracked) int { return cmp.Compare(a.ID, b.ID) })
 	return slices.Compact(pieces)
 }
+
+func (c *tracked) isRelapsedPage() bool { return c.pagedForPlace() && c.Relapsed > c.Paged }
 
 // host returns the incident that a cluster continues, or nil. That is its place's, unless only one of its
 // pieces has paged, which then survives so that nobody is paged again. A few lines bring back no page.

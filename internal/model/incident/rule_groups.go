@@ -49,6 +49,8 @@ func (s side) groupsFor(rule PageRule) []*ruledGroup {
 				k.value = value
 			case p.from != nil && !p.from.Scattered && p.from.site.tier > tierLine:
 				k.in = p.from
+			case rule.Lines > 1 && s.portTicket(line) != nil:
+				k.in = s.portTicket(line)
 			case rule.Lines > 1 && p.Onset > s.window-young && s.topology.holding(line).tier == tierPort:
 				k.at = s.topology.holding(line) // Among many scattered faults, a few of one port get no incident together.
 			default:
@@ -65,6 +67,14 @@ func (s side) groupsFor(rule PageRule) []*ruledGroup {
 	groups = slices.DeleteFunc(groups, s.isOldNews)
 	s.countOthers(rule, groups)
 	return s.meeting(rule, groups)
+}
+
+// portTicket returns that of a line's port, or nil. It would have taken the line, had that failed later.
+func (s side) portTicket(line uint32) *tracked {
+	port := s.topology.holding(line)
+	return s.find(port, func(c *tracked) bool {
+		return port.tier == tierPort && s.admits(c) && c.Lines > 0 && c.Severity != Critical && !c.Scattered
+	})
 }
 
 // returningGroups returns the lines that meet a rule for several of a label together with one of its pages.
