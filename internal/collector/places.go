@@ -2,11 +2,13 @@ package collector
 
 import (
 	"encoding/json"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/places"
+	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -31,6 +33,10 @@ type placeTests struct {
 	reported []places.Finding
 	// listed is what that report said of them.
 	listed []fdr.PlaceP
+	window int64 // of that report
+	// acceptedLosses has, by line, the share of pings that the operator has accepted as lost on its pool.
+	acceptedLosses map[string]float64
+	lossesUnsaved  bool
 
 	probed struct {
 		sync.Mutex
@@ -53,6 +59,43 @@ func (h *probeHost) TipPlace(line string) {
 		h.uplink.Tip(h.told.assignment.Epoch, uint32(len(h.told.assignment.Lines)+position))
 	}
 }
+
+// KeepAcceptedLoss has it saved soon.
+func (h *probeHost) KeepAcceptedLoss(line string, loss float64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	tests := &h.places
+	if tests.acceptedLosses == nil {
+		tests.acceptedLosses = map[string]float64{}
+	}
+	tests.acceptedLosses[line], tests.lossesUnsaved = loss, true
+	if loss == 0 {
+		delete(tests.acceptedLosses, line)
+	}
+}
+
+// addAcceptances tells the prober's targets, which are in the order of a line table, what the operator has accepted.
+func (h *probeHost) addAcceptances(targets []probe.Target, r lineTable) {
+	for _, acceptance := range r.assignment.Accepted {
+		for _, name := range acceptance.Lines {
+			if line, has := r.index[name]; has {
+				targets[line].Accepted = max(targets[line].Accepted, acceptance.Serial)
+			}
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for name, loss := range h.places.acceptedLosses {
+		if line, has := r.index[name]; has {
+			targets[line].AcceptedLoss = loss
+		} else {
+			delete(h.places.acceptedLosses, name)
+		}
+	}
+}
+
+// unsaved reports whether something has changed that is worth a save.
+func (t *placeTests) unsaved() bool { return t.gauges.Falls() > t.savedFalls || t.lossesUnsaved }
 
 // poolsOf returns those of all the table's lines, by its index. A place in both duties has the lines of the present one.
 func poolsOf(r lineTable) []places.Pool {
@@ -104,23 +147,25 @@ func (c *Collector) adoptPlacesLocked() {
 type savedPlaces struct {
 	places.Saved
 	Accepted int64 `json:"accepted"`
+	// Losses is as in placeTests. Versions 1 and 2 had none.
+	Losses map[string]float64 `json:"accepted_losses,omitempty"`
 }
 
 // restorePlaces reads what savePlaces wrote.
 func (c *Collector) restorePlaces() error {
 	file, err := readJSON[savedPlaces](c.disk, placesFile, places.SavedVersion)
 	c.places.saved, c.places.accepted = &file.Saved, file.Accepted
-	c.places.onDisk = len(file.Trends) > 0
+	c.places.acceptedLosses, c.places.onDisk = file.Losses, len(file.Trends)+len(file.Losses) > 0
 	return c.disk.setAside(placesFile, err, c.logger)
 }
 
-// savePlaces writes no file for a collector that has never tested a place's gauges.
+// savePlaces writes no file for a collector that has never had anything to keep.
 func (c *Collector) savePlaces() error {
 	c.mu.Lock()
-	file, restored := savedPlaces{c.places.gauges.Save(), c.places.accepted}, c.places.saved == nil
-	c.places.savedFalls = c.places.gauges.Falls()
+	file, restored := savedPlaces{c.places.gauges.Save(), c.places.accepted, maps.Clone(c.places.acceptedLosses)}, c.places.saved == nil
+	c.places.savedFalls, c.places.lossesUnsaved = c.places.gauges.Falls(), false
 	c.mu.Unlock()
-	if !restored || len(file.Trends) == 0 && !c.places.onDisk {
+	if !restored || len(file.Trends)+len(file.Losses) == 0 && !c.places.onDisk {
 		return nil
 	}
 	c.places.onDisk = true
@@ -145,7 +190,7 @@ func (c *Collector) listPlacesLocked(window int64, duty *wire.Duty, values []flo
 		lines := c.lineTable.linesOf(f.Key)
 		return lines == nil || storm && places.Redundant(lines, values) || f.Dead && (!c.mayCallDeadLocked(lines) || c.lineTable.someLives(lines, f.Answered, values))
 	})
-	tests.listed = places.Listed(tests.reported, len(duty.Lines))
+	tests.listed, tests.window = places.Listed(tests.reported, len(duty.Lines)), window
 	return slices.Clone(tests.listed)
 }
 
@@ -159,7 +204,8 @@ func (c *Collector) witnessesLocked() map[string]*places.Witness {
 	}
 	for at, pool := range c.lineTable.pools {
 		var witness *places.Witness
-		if !slices.ContainsFunc(c.places.listed, func(p fdr.PlaceP) bool { return p.Key == pool.Key || p.Key == pool.Key.Dead() }) {
+		listed := slices.ContainsFunc(c.places.listed, func(p fdr.PlaceP) bool { return p.Key == pool.Key || p.Key == pool.Key.Dead() })
+		if !listed && !c.places.gauges.Fallen(at, c.places.window) {
 			witness = new(c.places.gauges.Witness(at))
 		}
 		witnesses[wire.PlaceSubject(pool.Key)] = witness

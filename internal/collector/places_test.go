@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/places"
+	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
@@ -131,6 +132,29 @@ func TestACollectorVouchesForNoPlaceThatItDoesNotKnow(t *testing.T) {
 			if vouches := len(answer) > 0; vouches != want {
 				t.Errorf("asked about the repair of %s, it answers %v", port, answer)
 			}
+		}
+	})
+}
+
+func TestTheProberIsToldOfAcceptancesThroughARestart(t *testing.T) {
+	t.Parallel()
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		a := twoPorts()
+		a.Accepted = []wire.Acceptance{{Serial: 7, Lines: names(0, 8)}}
+		b := newBench(t, data, a)
+		host := &probeHost{Collector: b.Collector}
+		host.KeepAcceptedLoss("L0", 0.06)
+		host.KeepAcceptedLoss("L8", 0.06)
+		host.KeepAcceptedLoss("L8", 0)
+		b.poll(window)
+		b.stop()
+		b = newBench(t, data, a)
+		targets, r := make([]probe.Target, 16), b.currentLineTable()
+		(&probeHost{Collector: b.Collector}).addAcceptances(targets, r)
+		accepted, other := targets[r.index["L0"]], targets[r.index["L8"]]
+		if accepted != (probe.Target{Accepted: 7, AcceptedLoss: 0.06}) || other != (probe.Target{}) {
+			t.Errorf("the targets are %+v and %+v", accepted, other)
 		}
 	})
 }

@@ -103,6 +103,7 @@ func (h *probeHost) Targets() (targets []probe.Target, changed bool) {
 			}
 		}
 	}
+	h.addAcceptances(targets, r)
 	return targets, true
 }
 

@@ -99,7 +99,7 @@ func (c *Collector) saveRegularly(ctx context.Context) {
 	}
 }
 
-// awaitSave returns after so many windows, or when a series has passed its check, a port's gauge has fallen, or ctx ends.
+// awaitSave returns after so many windows, or when a series has passed its check, a port has fallen or been accepted, or ctx ends.
 func (c *Collector) awaitSave(ctx context.Context, windows int64) {
 	samples := func() uint64 { return c.tally.of(taken) + c.tally.of(delayed) }
 	for checked := false; windows > 0 && !checked && ctx.Err() == nil; {
@@ -112,7 +112,7 @@ func (c *Collector) awaitSave(ctx context.Context, windows int64) {
 		}
 		c.saveOffSpellsInOutage()
 		c.mu.Lock()
-		checked, windows = c.memory.Unsaved() || c.places.gauges.Falls() > c.places.savedFalls, windows-step
+		checked, windows = c.memory.Unsaved() || c.places.unsaved(), windows-step
 		c.mu.Unlock()
 	}
 }

@@ -114,6 +114,7 @@ type Committee struct {
 	random   *rand.Rand
 	pools    []*places.Pool // by line
 	tipped   []tippedPool
+	accepted []int64 // by line, how often it has been
 }
 
 type sentTip struct {
@@ -129,6 +130,7 @@ func New(config Config) *Committee {
 		c.index[c.names[line]] = line
 		c.liedAt = append(c.liedAt, make([]time.Duration, c.Seats))
 	}
+	c.accepted = make([]int64, len(c.Lines))
 	c.wire()
 	c.jury = jury.New(len(c.Lines), c.Seats, cmp.Or(c.Inventory, len(c.Lines)), 0)
 	c.random = rand.New(rand.NewPCG(c.Seed, math.MaxUint64))
@@ -181,6 +183,16 @@ func (c *Committee) Next() []Verdict {
 		}
 	}
 	return verdicts
+}
+
+// Accept tells the members' probers that the operator has accepted the first so many lines.
+func (c *Committee) Accept(lines int) {
+	for line := range lines {
+		c.accepted[line]++
+	}
+	for _, m := range c.members {
+		m.aimed = false
+	}
 }
 
 // Warm returns the share of the lines that answer whose delay the first member has learnt.

@@ -66,6 +66,7 @@ func (m *member) Targets() (targets []probe.Target, changed bool) {
 	}
 	for line, name := range m.c.names {
 		target := probe.Target{Line: name, Address: m.c.address(line, m.c.Now-m.c.Leases.Lag).String(), Seat: m.seat, Seats: m.c.Seats, Coming: m.c.Coming, Pool: m.c.pools[line]}
+		target.Accepted = m.c.accepted[line]
 		if m.c.StateLimits {
 			target.Limit = m.c.Lines[line].StatedLimit()
 		}

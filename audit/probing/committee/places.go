@@ -89,6 +89,8 @@ func (c *Committee) tipPlace(seat int, line string) {
 
 func (m *member) FoundPlaces(findings []places.Finding) { m.findings = slices.Clone(findings) }
 
+func (*member) KeepAcceptedLoss(string, float64) {}
+
 func (m *member) TipPlace(line string) {
 	if !m.lies {
 		m.c.tipPlace(m.seat, line)

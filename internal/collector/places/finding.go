@@ -37,17 +37,29 @@ type Finding struct {
 // Listed returns what a report on so many lines says of some findings, which it sorts with the strongest first.
 func Listed(findings []Finding, lines int) (listed []fdr.PlaceP) {
 	slices.SortStableFunc(findings, func(a, b Finding) int { return cmp.Compare(a.P, b.P) })
-	seen := map[fdr.PlaceKey]bool{}
+	dead, seen := map[fdr.PlaceKey]bool{}, map[fdr.PlaceKey]bool{}
+	var spare []fdr.PlaceP // A report has room for one entry on each pool. That a dead one is degraded too gets what is left.
+	for _, f := range findings {
+		dead[f.Key] = dead[f.Key] || f.Dead && f.P <= listedAt
+	}
 	for _, f := range findings {
 		key, value := f.Key, kinds*f.P
 		if f.Dead {
 			key, value = f.Key.Dead(), f.P
 		}
-		if value <= listedAt && !seen[key] && len(listed) < wire.MaxPlaces(lines) {
-			p, _ := fdr.ParseP(value) // It is between 0 and 1.
-			listed, seen[key] = append(listed, fdr.PlaceP{Key: key, P: p}), true
+		if value > listedAt || seen[key] {
+			continue
+		}
+		seen[key] = true
+		p, _ := fdr.ParseP(value) // It is between 0 and 1.
+		if dead[key] {
+			spare = append(spare, fdr.PlaceP{Key: key, P: p})
+		} else {
+			listed = append(listed, fdr.PlaceP{Key: key, P: p})
 		}
 	}
+	listed = append(listed, spare...)
+	listed = listed[:min(len(listed), wire.MaxPlaces(lines))]
 	slices.SortFunc(listed, func(a, b fdr.PlaceP) int { return cmp.Compare(a.Key, b.Key) })
 	return listed
 }

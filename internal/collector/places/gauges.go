@@ -114,7 +114,7 @@ func (g *Gauges) Take(window int64, of detect.DirectedGauge, readings iter.Seq[d
 	}
 	m := g.gaugeOf(of.Name(), of.Worse())
 	m.tolerance = of.Tolerance
-	memory := float32(usualMemory.Seconds() / g.window.Seconds())
+	memory := g.memory()
 	for r := range readings {
 		if r.Line >= len(g.poolOf) || g.poolOf[r.Line] < 0 {
 			continue
@@ -123,7 +123,7 @@ func (g *Gauges) Take(window int64, of detect.DirectedGauge, readings iter.Seq[d
 		if series := uint32(r.Series^r.Series>>32) | 1; l.series != series {
 			l.begin(series, uint32(window), float32(r.Value))
 		} else if l.window != uint32(window) {
-			l.advance(uint32(window), float32(r.Value), memory, t.step == steady)
+			l.advance(uint32(window), float32(r.Value), memory, t)
 			t.fresh++
 		}
 		l.newest = float32(r.Value)
@@ -135,6 +135,9 @@ func (g *Gauges) Take(window int64, of detect.DirectedGauge, readings iter.Seq[d
 	}
 }
 
+// memory returns usualMemory in windows.
+func (g *Gauges) memory() float32 { return float32(usualMemory.Seconds() / g.window.Seconds()) }
+
 // begin takes the first reading of a series. One that replaces another may be of another channel, at another level.
 func (l *level) begin(series, window uint32, value float32) {
 	if l.series != 0 {
@@ -143,13 +146,15 @@ func (l *level) begin(series, window uint32, value float32) {
 	*l = level{usual: value, before: l.before, window: window, series: series}
 }
 
-// advance makes room for a later window's reading. After a pause it begins afresh, since there is no telling how far the line has drifted.
-func (l *level) advance(window uint32, value, memory float32, learns bool) {
+// advance makes room for a later window's reading. After a pause of its own the line begins afresh, since there is no telling how far it has drifted.
+func (l *level) advance(window uint32, value, memory float32, t *trend) {
 	gap := window - l.window
-	switch paused := l.gap != 0 && float32(gap) > max(memory, 2.5*float32(l.gap)); {
+	switch paused := l.pausedFor(gap, memory); {
+	case paused && t.sharesPause(l, window, memory):
+		t.resume(l.gap)
 	case paused:
 		l.usual = value
-	case learns:
+	case t.step == steady && !t.pause.open():
 		l.usual += (l.newest - l.usual) * float32(gap) / (float32(gap) + memory)
 	}
 	l.window, l.gap = window, gap
@@ -163,7 +168,7 @@ func (g *Gauges) Findings(to []Finding, window int64) []Finding {
 	from := len(to)
 	for name, m := range g.gauges {
 		for i := range m.trends {
-			if f := &m.trends[i].fall; f.size > 0 && time.Duration(window-f.window)*g.window < longestFall {
+			if f := &m.trends[i].fall; g.stands(f, window) && !g.doubts(f, window) {
 				reason := wire.Reason{Metric: wire.MetricName(name), Value: f.now, Expected: f.was}
 				to = append(to, Finding{Key: g.pools[i].Key, P: stepP * float64(len(g.gauges)), Reason: reason})
 			}
@@ -171,6 +176,27 @@ func (g *Gauges) Findings(to []Finding, window int64) []Finding {
 	}
 	slices.SortStableFunc(to[from:], func(a, b Finding) int { return strings.Compare(a.Reason.Metric, b.Reason.Metric) }) // All members must name the same first.
 	return to
+}
+
+// stands reports whether there is a fall that is neither repaired nor the new normal.
+func (g *Gauges) stands(f *fall, window int64) bool {
+	return f.size > 0 && time.Duration(window-f.window)*g.window < longestFall
+}
+
+// doubts reports whether a fall's readings have stopped showing it for a while. As with a blind line, it then neither alerts nor is over.
+// Otherwise its alert would outlast its lines' own by a slow poll, and open a ticket on a port that is repaired.
+func (g *Gauges) doubts(f *fall, window int64) bool {
+	return f.shownUntil != 0 && time.Duration(window-f.shownUntil)*g.window > doubtAfter
+}
+
+// Fallen reports whether a pool has a fall, even one that is in doubt and so is not among the findings.
+func (g *Gauges) Fallen(pool int, window int64) bool {
+	for _, m := range g.gauges {
+		if g.stands(&m.trends[pool].fall, window) {
+			return true
+		}
+	}
+	return false
 }
 
 // Falls counts those that have begun. A new one is worth a save.
@@ -191,6 +217,10 @@ func (g *Gauges) Accept(window int64, lines iter.Seq[int]) {
 			}
 			t := &m.trends[i]
 			t.fall = fall{}
+			t.step, t.pause = steady, pause{}
+			for _, line := range pool.Lines { // A step that has yet to be found is accepted too.
+				m.levels[line] = level{before: unknown}
+			}
 			if t.polls > 0 { // A pool that has only just come brings its earlier acceptances along.
 				t.cleared = max(t.cleared, window)
 			}

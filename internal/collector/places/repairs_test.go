@@ -1,11 +1,12 @@
 package places
 
 import (
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestAFallEndsOnlyOnceWhatIsLeftOfItWouldBeNoFall(t *testing.T) {
@@ -33,21 +34,37 @@ func TestARepairInTwoStepsEndsAFallAsOneStepDoes(t *testing.T) {
 	}
 }
 
-// Its fibre is cut, and spliced badly half an hour later.
-func TestKnownIssueAPortThatComesBackFromAnOutageWithLessLightIsNotFound(t *testing.T) {
-	p := newPort()
-	p.poll(400, 0)
-	p.window += 180
-	found := p.poll(60, -1.2)
-	knownbug.Shows(t, found == 0, "a loss of 1.2 dB is found in %d of 60 polls", found)
+// Each tolerance of a power is a share of its level, so a rise counts for more of them than the fall that it undoes.
+func TestStepsInWattsAddUpAsInDecibels(t *testing.T) {
+	random := rand.New(rand.NewPCG(82, 1))
+	for range 40 {
+		p, left, step := newPort(), 0.8+random.Float64(), 1+8*random.Float64()
+		p.metric, p.level = "rx_power_watts", func(_ int, dB float64) float64 { return 1e-5 * math.Pow(10, dB/10) }
+		p.poll(60, 0)
+		first := []float64{-left - step, step}[random.IntN(2)]
+		p.poll(10, first)
+		if _, found := p.poll(3, -left), p.poll(40, -left); found != 40 {
+			t.Fatalf("by way of %.1f dB, a loss of %.1f dB is found in %d of 40 polls", first, left, found)
+		}
+	}
 }
 
-func TestKnownIssueAReportHasNoRoomForAllOfItsSmallPorts(t *testing.T) {
-	const ports = 80
-	findings := make([]Finding, ports)
-	for i := range findings {
-		findings[i] = Finding{Key: fdr.PlaceKey(2 * (i + 1)), P: stepP}
+func TestAReportHasRoomForAllOfItsSmallPorts(t *testing.T) {
+	const ports, dead = 80, 30
+	var findings []Finding
+	var want []fdr.PlaceKey
+	for i := range ports {
+		key := fdr.PlaceKey(2 * (i + 1))
+		findings = append(findings, Finding{Key: key, P: stepP / float64(ports-i)})
+		if i < dead {
+			findings, key = append(findings, Finding{Key: key, Dead: true, P: clearAt}), key.Dead()
+		}
+		want = append(want, key)
 	}
 	listed := Listed(findings, ports*fdr.FewestInPlace)
-	knownbug.Shows(t, len(listed) < ports, "%d of %d degraded ports are listed", len(listed), ports)
+	for _, key := range want {
+		if !slices.ContainsFunc(listed, func(p fdr.PlaceP) bool { return p.Key == key }) {
+			t.Errorf("%v is not listed", key)
+		}
+	}
 }

@@ -81,7 +81,11 @@ func odds(loss, null float64, split bool) float64 {
 
 // Likeness returns the logarithm of the odds that a pair is of lines that lose as much as these have, and not of healthy ones.
 func (s *Scatter) Likeness(lost int, law Law) float64 {
-	return math.Log(odds(s.Loss(), 2*law.Allowed, lost == 1))
+	return likeness(s.Loss(), lost, law)
+}
+
+func likeness(loss float64, lost int, law Law) float64 {
+	return math.Log(odds(loss, 2*law.Allowed, lost == 1))
 }
 
 // Forget drops the evidence.

@@ -27,6 +27,8 @@ type PlaceHost interface {
 	FoundPlaces(findings []places.Finding)
 	// TipPlace passes a tip on a line's pool to the other members.
 	TipPlace(line string)
+	// KeepAcceptedLoss is told the share of pings that the operator has accepted as lost on a line's pool, or 0 once that is over.
+	KeepAcceptedLoss(line string, loss float64)
 }
 
 // A pool is one member's view of a place.
@@ -38,9 +40,10 @@ type pool struct {
 	side  fdr.PlaceKey
 	alibi alibi
 
-	scatter places.Scatter
-	silence places.Silence
-	heardAt time.Duration // when the latest answer came from any of its lines
+	accepted places.Accepted
+	scatter  places.Scatter
+	silence  places.Silence
+	heardAt  time.Duration // when the latest answer came from any of its lines
 	// silentAt is when the first ping left that has been overdue since, or never.
 	silentAt time.Duration
 
@@ -64,6 +67,9 @@ type pooled struct {
 	slow                  bool    // its last answer took most of a glance
 	losses                float64 // fading over benchMemory
 	allowance             allowance
+	// justAccepted says that the latest targets brought a new acceptance of the line.
+	justAccepted bool
+	acceptedLoss float64
 }
 
 // sturdy reports whether the line's modem answers so many pings that no other member can make it lose one.
@@ -116,6 +122,9 @@ func (p *Prober) regroup() {
 		p.pools = append(p.pools, pl)
 	}
 	slices.SortFunc(p.pools, func(a, b *pool) int { return cmp.Compare(a.key, b.key) })
+	for _, pl := range p.pools {
+		p.settleAcceptance(pl)
+	}
 	findControls(p.pools)
 }
 
@@ -206,7 +215,7 @@ func (p *Prober) glanceAt(pings []flight) {
 		pl.silence.Look(f.sent, p.law())
 		pl.silentAt = min(pl.silentAt, f.sent)
 	}
-	if other := &pings[f.partner]; f.answered != other.answered {
+	if other := &pings[f.partner]; f.answered != other.answered && pl.accepted.Loss == 0 { // An accepted loss splits pairs all the time.
 		if f.answered {
 			f = other
 		}
@@ -239,7 +248,10 @@ func (p *Prober) judgePooled(pings []flight) {
 			lost++
 		}
 	}
-	pl.scatter.Pair(f.sent, lost, p.law())
+	if pl.accepted.Pair(lost, p.law()) {
+		p.acceptLoss(pl, 0)
+	}
+	pl.scatter.Pair(f.sent, lost, pl.accepted.Law(p.law()))
 	if (f.turn || f.control) && (other.turn || other.control) {
 		p.weighPath(pl, lost)
 	}

@@ -51,7 +51,7 @@ func (p *Prober) controlsOf(pl *pool) *controls {
 	if pl.alibi.others == nil {
 		others := new(controls)
 		for _, other := range p.pools {
-			if other.side != pl.side {
+			if other.side != pl.side && other.accepted.Loss == 0 {
 				others.pools, others.lines = append(others.pools, other), others.lines+len(other.lines)
 			}
 		}
@@ -82,7 +82,7 @@ func (p *Prober) sendControls(pl *pool, pings float64) {
 
 // weighPath takes a pair of one pool that was not sent because of its own losses, on behalf of all those that seem lossy.
 func (p *Prober) weighPath(from *pool, lost int) {
-	if !p.speaksForPath(from) {
+	if from.accepted.Loss > 0 || !p.speaksForPath(from) {
 		return
 	}
 	for _, pl := range p.suspects {

@@ -23,6 +23,7 @@
 //     as limited meanwhile.
 //   - About once a day. The result is kept in data/ping_limits.json, so a restart needs none.
 //   - When loss spoilt its last train. Such trains come ever more seldom, and stop once the modem is seen to count its answers.
+//   - Up to three times in a row, if one silence has had it taken to count its answers. A second silence ends those.
 //   - When it seems to count its answers, and yet keeps falling silent within its budget. This one waits for no turn.
 //   - When it is limited and falls silent. This one waits for no turn, and ends at the first answer. It shows whether
 //     somebody else is using up the modem's answers.
@@ -117,6 +118,9 @@ type Target struct {
 	Learnt Learnt
 	// Pool is the place with whose other lines it is tested, or nil.
 	Pool *places.Pool
+	// Accepted grows with each acceptance of the line. AcceptedLoss is what an earlier run was told to keep of those.
+	Accepted     int64
+	AcceptedLoss float64
 }
 
 // A Result is a probe whose time is up.

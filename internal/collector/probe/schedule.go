@@ -67,6 +67,7 @@ func (p *Prober) aim(targets []Target) {
 		if l == nil || l.address != address {
 			fresh := newLine(target.Line)
 			fresh.pinged = p.Method == ICMP
+			fresh.pooled.acceptedLoss = target.AcceptedLoss
 			if fresh.modem.Learnt = target.Learnt; l != nil {
 				fresh.modem.Learnt, fresh.tips, fresh.floor, fresh.left = l.modem.Learnt, l.tips, l.floor, 1
 				fresh.modem.Deaf = false
@@ -78,6 +79,7 @@ func (p *Prober) aim(targets []Target) {
 		if target.Seats = max(target.Seats, 1); target.Seat != l.Seat || target.Seats != l.Seats {
 			l.turn = 0
 		}
+		l.pooled.justAccepted = old[target.Line] != nil && target.Accepted > old[target.Line].Accepted
 		l.Target, l.address, l.index = target, address, len(p.queue)
 		p.lines[l.Line], p.queue = l, append(p.queue, l)
 	}

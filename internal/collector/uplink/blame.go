@@ -59,7 +59,11 @@ func (p *pending) silences() []silence {
 func (p *pending) mayBlameOldAddress() bool { return (p.inherited || p.aged) && !p.silenced.IsZero() }
 
 // retractReaddressed leaves no verdict to the lines whose silences a new address explains.
+// A place is called dead before its lines are blamed, so nothing shows whether their addresses were right. It loses its verdict too.
 func (p *pending) retractReaddressed(a *wire.Assignment) {
+	if p.mayBlameOldAddress() {
+		p.retract(wire.Doubts{Places: deadKeys(a.For(p.window))})
+	}
 	silences := p.silences()
 	if p.blamed = nil; len(silences) == 0 {
 		return
@@ -72,6 +76,16 @@ func (p *pending) retractReaddressed(a *wire.Assignment) {
 		}
 	}
 	p.retract(wire.Doubts{Lines: positions})
+}
+
+// deadKeys returns those under which a duty's places can be called dead, ascending.
+func deadKeys(duty *wire.Duty) (keys []fdr.PlaceKey) {
+	for _, wiring := range duty.Wiring {
+		port, node := wiring.Keys()
+		keys = append(keys, port.Dead(), node.Dead())
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
 }
 
 // readdressed returns a test of whether a new address explains a silence in some window.

@@ -34,8 +34,9 @@ var secondForm = []byte{0x80, 0}
 
 const placeSize = 10
 
-// MaxPlaces is the most places that a report on so many lines may list. They fit in the room that its lines leave of MaxReportSize.
-func MaxPlaces(lines int) int { return 2 + lines/8 }
+// MaxPlaces is the most places that a report on so many lines may list: as many as they can be tested in, and some spare if they are few.
+// They fit in the room that its lines leave of MaxReportSize.
+func MaxPlaces(lines int) int { return max(lines/fdr.FewestInPlace, 2+lines/8) }
 
 // AppendFindings encodes a report's findings.
 func AppendFindings(dst []byte, r *fdr.Report) []byte {

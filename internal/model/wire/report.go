@@ -15,7 +15,7 @@ type Report struct {
 }
 
 // MaxReportSize bounds the encoding of any report on so many lines.
-func MaxReportSize(lines int) int { return 64 + 4*lines }
+func MaxReportSize(lines int) int { return 64 + 5*lines }
 
 // Allowance is the most bytes of reports on overdue windows that an aggregator holds unasked for one
 // collector with so many lines: the largest for each window up to the cutoff and fifteen

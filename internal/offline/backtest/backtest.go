@@ -4,6 +4,7 @@
 package backtest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,7 +52,8 @@ func Run(ctx context.Context, recording *replay.Recording, options Options) (*Re
 	result := newResult(len(recording.Lines))
 	tracker := incident.NewTracker(options.Policy, wire.Schedule{Window: options.Window})
 	c.recording = recording
-	recording.SetPools(c.pools())
+	c.tested = c.pools()
+	recording.SetPools(c.tested)
 	for window, err := range recording.Windows() {
 		if err != nil {
 			return nil, err
@@ -60,7 +62,8 @@ func Run(ctx context.Context, recording *replay.Recording, options Options) (*Re
 		if err != nil {
 			return nil, err
 		}
-		changes, err := tracker.Step(incident.Window{Record: record, Labels: options.Labels(), Warming: c.warming, Causes: c.causes}, c.epoch)
+		repaired := func(r incident.Repair) bool { return !c.fallen(r, window.Number) }
+		changes, err := tracker.Step(incident.Window{Record: record, Labels: options.Labels(), Warming: c.warming, Causes: c.causes, Repaired: repaired}, c.epoch)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
 		}
@@ -80,6 +83,8 @@ type cluster struct {
 	// ids are the recorded lines, ascending, and columns their places in a replay.Window.
 	ids     []uint32
 	columns []int
+	// tested has the pools, by key.
+	tested []places.Pool
 	// worse has how each place was worse, when it last was.
 	worse map[fdr.PlaceKey]wire.Reason
 }
@@ -167,6 +172,17 @@ func (c *cluster) pools() []places.Pool {
 		}
 	}
 	return pools
+}
+
+// fallen reports whether the place of a claimed repair has yet to be seen well.
+func (c *cluster) fallen(r incident.Repair, window int64) bool {
+	place := c.epoch.Inventory.Place(r.Line)
+	if r.Level == topology.Node {
+		place.Port = ""
+	}
+	key := fdr.KeyOf(place.Region, place.Node, place.Port)
+	at, tested := slices.BinarySearchFunc(c.tested, key, func(pool places.Pool, key fdr.PlaceKey) int { return cmp.Compare(pool.Key, key) })
+	return tested && c.recording.Fallen(at, window)
 }
 
 // why returns how a ticket's place is worse, or else the reason of the first of an incident's sample that alerts now.

@@ -30,6 +30,9 @@ func (r *Recording) SetPools(pools []places.Pool) {
 	r.detector.WatchGauges(r.gauges.Take)
 }
 
+// Fallen reports whether the pool at some position has a fall in the last window, which had this number. It may not be among the findings.
+func (r *Recording) Fallen(pool int, window int64) bool { return r.gauges.Fallen(pool, window) }
+
 // Windows tests the recording, and can do so only once. It yields the windows
 // from the first sample's to the last's, in order, cutting short any gap in
 // which nothing at all is heard.

@@ -1,0 +1,53 @@
+package committee
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/probing/access"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+)
+
+// An acceptance covers the trouble that a port has, and neither a worse one nor one after its repair.
+func TestAnAcceptedPortAlertsOnlyForNewTrouble(t *testing.T) {
+	t.Parallel()
+	const perPort = 16
+	for seed := range uint64(6) {
+		loss := []float64{0.04 + 0.06*rand.New(rand.NewPCG(seed, 5)).Float64(), 1}[seed/4]
+		run := New(Config{
+			Lines: access.New(4*perPort, access.Mix{}, seed), Seats: []int{3, 7}[seed%2], Seed: seed,
+			Topology: Topology{perPort, 2}, StateLimits: true, PlacesOnly: true,
+		})
+		// alerts has a port lose so much for some time, and counts the windows in which it alerts.
+		alerts := func(port int, loss float64, lasts time.Duration) (windows int) {
+			harm(run.Lines[port*perPort:][:perPort], access.Fault{From: run.Now, Until: 24 * time.Hour, Loss: loss})
+			key := run.Topology.Key(port)
+			for range lasts / Window {
+				run.Next()
+				if slices.ContainsFunc(run.Places, func(p fdr.PlaceCandidate) bool { return p.Key == key || p.Key == key.Dead() }) {
+					windows++
+				}
+			}
+			return windows
+		}
+		want := func(what string, windows int, some bool) {
+			if windows > 0 != some {
+				t.Errorf("seed %d, loss %.2f: %s alerts in %d windows", seed, loss, what, windows)
+			}
+		}
+		want("a healthy port", alerts(0, 0, time.Minute), false)
+		want("the fault", alerts(0, loss, 4*time.Minute), true)
+		run.Accept(perPort)
+		want("the accepted fault", alerts(0, loss, 15*time.Minute), false)
+		want("another port's fault", alerts(2, 0.06, 4*time.Minute), true)
+		alerts(2, 0, time.Minute)
+		if loss < 1 && seed/2 == 0 {
+			want("a worse fault", alerts(0, 0.35, 4*time.Minute), true)
+			continue
+		}
+		want("the repaired port", alerts(0, 0, 15*time.Minute), false)
+		want("the same fault again", alerts(0, loss, 4*time.Minute), true)
+	}
+}

@@ -1,0 +1,112 @@
+package places
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// restartFrom has the port's test go on from an earlier save, through its file's form.
+func (p *port) restartFrom(saved Saved) {
+	var read Saved
+	must.Do(json.Unmarshal(must.Get(json.Marshal(saved)), &read))
+	p.start()
+	p.Restore(read)
+}
+
+// pollEvery is poll with so many windows between the polls. It counts the polls that found the port worse.
+func (p *port) pollEvery(windows int64, polls int, dB float64) (found int) {
+	for range polls {
+		p.window += windows - 1
+		p.detector.Close(p.window)
+		found += p.poll(1, dB)
+	}
+	return found
+}
+
+// Its fibre is cut, and spliced badly half an hour later.
+func TestAPortThatComesBackFromAnOutageWithLessLightIsFound(t *testing.T) {
+	p := newPort()
+	p.poll(400, 0)
+	p.window += 180
+	if _, found := p.poll(3, -1.2), p.poll(60, -1.2); found != 60 {
+		t.Errorf("a loss of 1.2 dB is found in %d of 60 polls", found)
+	}
+}
+
+// The pause is an outage of the port, or of the collector, which may have crashed some polls after its last save.
+func TestAPortsLevelIsKeptThroughRandomPauses(t *testing.T) {
+	random := rand.New(rand.NewPCG(83, 1))
+	for range 60 {
+		p, every := newPort(), []int64{1, 6, 30}[random.IntN(3)]
+		away, loss, crashes := random.Int64N(180), []float64{0, 1.2 + random.Float64()}[random.IntN(2)], random.IntN(2) == 0
+		p.pollEvery(every, 250, 0)
+		saved := p.Save()
+		if crashes {
+			p.pollEvery(every, random.IntN(3), -loss)
+			p.restartFrom(saved)
+		}
+		p.window += away
+		early := p.pollEvery(every, 4, -loss)
+		found, repaired := p.pollEvery(every, 20, -loss), p.pollEvery(every, 2, 0)
+		if loss == 0 && early+found+repaired > 0 || loss > 0 && found != 20 {
+			t.Fatalf("polled every %d windows, away for %d, crash %v: a loss of %.1f dB is found in %d of 20 polls", every, away, crashes, loss, found)
+		}
+		if later := p.pollEvery(every, 20, 0); later > 0 {
+			t.Fatalf("polled every %d windows: a repaired port is found in %d polls", every, later)
+		}
+	}
+}
+
+func TestAPortThatDriftsThroughAPauseIsNotFound(t *testing.T) {
+	random := rand.New(rand.NewPCG(84, 1))
+	for range 20 {
+		p, level, pace := newPort(), 0.0, -0.01*random.Float64() // dB a window
+		away, found := 60+random.Int64N(300), 0
+		for poll := range 440 {
+			if poll == 400 {
+				p.window, level = p.window+away, level+pace*float64(away)
+			}
+			level += pace
+			found += p.poll(1, level)
+		}
+		if found > 0 {
+			t.Fatalf("a steady drift of %.4f dB a window is found after a pause of %d", pace, away)
+		}
+	}
+}
+
+func TestAStepThatIsAcceptedBeforeItIsFoundIsNormal(t *testing.T) {
+	p := newPort()
+	p.poll(60, 0)
+	p.poll(1, -3)
+	p.Accept(p.window, slices.Values(sixteen))
+	if found := p.poll(30, -3); found > 0 {
+		t.Errorf("it is found in %d polls", found)
+	}
+}
+
+// Lines stop alerting at their first good poll. A port that went on until its second would get a new ticket.
+func TestAFallThatItsReadingsNoLongerShowNeitherAlertsNorIsOver(t *testing.T) {
+	const every, minute = 30, int64(time.Minute / (10 * time.Second))
+	for name, next := range map[string]func(*port){
+		"a good poll":   func(p *port) { p.pollEvery(every, 1, 0) },
+		"a missed poll": func(p *port) { p.window += every },
+	} {
+		p := newPort()
+		p.pollEvery(every, 60, 0)
+		p.pollEvery(every, 5, -3)
+		next(p)
+		later := p.window + minute + 1
+		if found := p.Findings(nil, later); len(found) > 0 || !p.Fallen(0, later) {
+			t.Errorf("a minute after %s the findings are %v, and fallen is %v", name, found, p.Fallen(0, later))
+		}
+		if p.pollEvery(every, 1, -3) != 1 {
+			t.Errorf("after %s, the fall does not alert again", name)
+		}
+	}
+}
