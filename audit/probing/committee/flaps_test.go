@@ -117,6 +117,54 @@ func TestAPortIsStillTestedAfterAnOutageThatWasExcused(t *testing.T) {
 	}
 }
 
+// The third outage follows the fast probes that the first two brought, so it is no evidence. It must not clear the line of those two.
+func TestRandomShortOutagesAreNotHealthyThoughOneIsExcused(t *testing.T) {
+	t.Parallel()
+	const onset, noticed = 2 * time.Minute, 100 * time.Second
+	for seed := range uint64(3) {
+		random, lines := rand.New(rand.NewPCG(seed, 3)), access.New(8, access.Mix{}, seed)
+		for i := range lines {
+			lines[i].Fault = access.Fault{From: onset, Until: time.Hour, Loss: 1, Flap: secondsBetween(random, 6, 7), Up: secondsBetween(random, 12, 14)}
+		}
+		_, run := score(Config{Lines: lines, Seats: 21, Seed: seed}, 0, onset+noticed)
+		for line, story := range stories(run, 5*time.Minute) {
+			if slices.Contains(story, Healthy) || !slices.Contains(story, Alert) {
+				t.Errorf("seed %d: a line that is down for %v and up for %v reads %v", seed, lines[line].Fault.Flap, lines[line].Fault.Up, story)
+			}
+		}
+	}
+}
+
+// The outage looks like a spent count. Trains that are answered show otherwise, and must not wait for the next days.
+func TestARandomOutageWhileAModemIsFirstMeasuredLeavesNoMark(t *testing.T) {
+	t.Parallel()
+	for seed, seats := range []int{3, 7, 21} {
+		random, lines := rand.New(rand.NewPCG(uint64(seed), 4)), access.New(12, access.Mix{}, uint64(seed))
+		for i := range lines {
+			from := secondsBetween(random, 2, 2*seats)
+			lines[i].Fault = access.Fault{From: from, Until: from + secondsBetween(random, 10, 40), Loss: 1}
+		}
+		_, run := score(Config{Lines: lines, Seats: seats, Seed: uint64(seed)}, 0, time.Duration(seats)*2*time.Minute)
+		harm(run.Lines, access.Fault{From: run.Now, Until: run.Now + 50*time.Second, Loss: 1})
+		if alerted := firstOf(run, Alert, time.Minute); len(alerted) < len(lines)-1 { // On one it may follow the fast probes after a harmless loss.
+			t.Errorf("%d seats: a later outage of 50 s alerts after %v", seats, alerted)
+		}
+	}
+}
+
+// The first fault uses up most members' tips.
+func TestSlightLossIsFoundSoonAfterAnEarlierFault(t *testing.T) {
+	t.Parallel()
+	run := New(Config{Lines: access.New(20, access.Mix{}, 5), Seats: 21, Seed: 5})
+	tally(run, 2*time.Minute)
+	harm(run.Lines, access.Fault{From: run.Now, Until: run.Now + 20*time.Second, Loss: 1})
+	tally(run, 80*time.Second)
+	harm(run.Lines, access.Fault{From: run.Now, Until: time.Hour, Loss: 0.15})
+	if alerted := firstOf(run, Alert, 270*time.Second); 2*len(alerted) <= len(run.Lines) {
+		t.Errorf("lines that lose 15%% alert after %v", alerted)
+	}
+}
+
 // Each member meets only some of the outages, and those that its own probes may have caused are no evidence.
 func TestKnownIssueALargeCommitteeFindsShortOutagesLate(t *testing.T) {
 	t.Parallel()

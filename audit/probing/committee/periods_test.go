@@ -177,3 +177,17 @@ func TestMeasuringThousandsOfModemsThatCountIsNoWideOutage(t *testing.T) {
 		t.Errorf("%d alerts on %d healthy lines", s.False, len(s.FalseLines))
 	}
 }
+
+// One member's train has a new period to itself, and finds no limit. The others' trains then keep silencing the modem for 20 minutes.
+func TestRandomModemsThatCountSeldomAlertWhileALargeCommitteeMeasuresThemBesideFramers(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	alerts, verdicts := 0, 0
+	for _, seed := range []uint64{7219, 7235, 7259, 7267} {
+		s, _ := score(Config{Lines: countingLines(seed, time.Hour), Seats: 21, Seed: seed, Liars: Liars{Frame: true}}, 0, 25*time.Minute)
+		alerts, verdicts = alerts+s.False, verdicts+s.Healthy
+	}
+	if 1000*alerts > verdicts {
+		t.Errorf("%d of %d verdicts on healthy lines alert", alerts, verdicts)
+	}
+}

@@ -187,7 +187,7 @@ func (p *Prober) void(f *flight) bool { return !f.answered && (f.stalled || f.se
 // give takes a probe and its escorts, and adds its result to those of this round.
 func (p *Prober) give(group []flight) {
 	f := &group[0]
-	l, troubled, counts := f.line, f.line.troubled, f.line.modem.Counts
+	l, troubled, counts, retests := f.line, f.line.troubled, f.line.modem.Counts, f.line.modem.retests
 	r := Result{Line: l.Line, Time: time.Unix(0, int64(f.sent+timeout+calmRound+p.offset)), Lost: !f.answered}
 	r.Slowed = l.slowed && p.known(l) > 0
 	var tell bool
@@ -204,7 +204,7 @@ func (p *Prober) give(group []flight) {
 	if l.modem.Counts != counts {
 		p.Host.Learn(l.Line, l.modem.Learnt)
 	}
-	if l.troubled != troubled || l.modem.Counts != counts {
+	if l.troubled != troubled || l.modem.Counts != counts || l.modem.retests != retests {
 		p.bookTrain(l)
 	}
 	l.noteCalm(p.clock)

@@ -13,6 +13,8 @@ import (
 const (
 	// A loss, or a tip, brings so many fast probes.
 	afterLoss, afterTip = 4, 3
+	// A loss brings afterLossAlone after an outage, while the member can give no tip.
+	afterLossAlone = 10
 	// A member earns one fast probe a turn for looking at a line that is not known to be faulty, and may save mostCredit.
 	// So a line that is always a little lossy gets at most twice the probes of a healthy one.
 	mostCredit = 150
@@ -249,7 +251,7 @@ func (l *line) judge(group []flight, law detect.Probing) (_ detect.Pace, tell bo
 	}
 	// After a tip the whole committee loses a probe to the same burst, which is no reason for all to go on.
 	if begins && !f.excused && f.tipAt == longAgo && !l.losses.Unsettled() {
-		l.left = max(l.left, afterLoss)
+		l.left = max(l.left, l.looksAfterLoss(f.sent))
 	}
 	return pace, tell
 }

@@ -29,6 +29,8 @@ const (
 	// A modem that has run out is believed not to count once wholeTrains in a row are answered.
 	// One is not enough, since a train that spans two periods gets the answers of both.
 	wholeTrains = 2
+	// One silence may have been an outage, so up to mostRetests trains follow it at once. That allows for one that a burst spoils.
+	mostRetests = wholeTrains + 1
 	// Once each member has measured a modem, trains are too rare to cause recurringSilences, each within recursWithin of the last.
 	recurringSilences, recursWithin = 3, 3 * time.Minute
 	// Two returns from a silence within successiveWithin may end successive periods.
@@ -41,10 +43,12 @@ type silences struct {
 	beganAt     time.Duration // when the first lost one after it left
 	explained   bool          // a spent count may explain the present one
 	watchedFrom time.Duration // when the member began to follow that closely, or never
+	troubled    bool          // the line had lost probes in several bursts before it began
 	grudged     bool          // the line lost one of the feelers at its end (volley.go)
 	lastRun     int           // the losses of the latest run that has ended
 	shortRuns   float64       // of losses that were no silence, fading with each answer
 
+	lostFirst  int           // the member's probes before the first that the line answered
 	measuredBy time.Duration // when all members should have had their first trains
 	returnedAt time.Duration // the end of the latest one that a period could have made
 	excused    bool          // a spent count may explain that one
@@ -64,6 +68,9 @@ func (s *silences) acquit() { s.explained, s.watchedFrom, s.returnedAt = false, 
 // scattered reports whether the line seems to have partial loss.
 func (s *silences) scattered() bool { return s.shortRuns > scatteredRuns }
 
+// lostOfLate reports whether the line has lost probes since its last silence, and within about ten answers.
+func (s *silences) lostOfLate() bool { return s.shortRuns >= 0.5 }
+
 // awaitsNext reports whether one has ended so lately that another would be part of the same trouble.
 func (s *silences) awaitsNext(now time.Duration) bool { return now-s.returnedAt <= recursWithin }
 
@@ -72,13 +79,21 @@ func (s *silences) recur(now time.Duration) bool {
 }
 
 // flaps reports whether silences have kept coming while the member kept within its share, so that they are the line's own.
-func (l *line) flaps(now time.Duration) bool { return !l.slowed && l.silences.recur(now) }
+func (l *line) flaps(now time.Duration) bool {
+	return !l.slowed && !l.othersMeasure(now) && l.silences.recur(now)
+}
 
 // betweenFlaps reports whether a flapping line has answered again since an outage that could alert by itself. The line is then blind,
 // since the few probes of a share would take too long to show a repair. Shorter outages alert only by adding up.
 func (l *line) betweenFlaps(f *flight) bool {
 	s := &l.silences
 	return f.answered && l.flaps(f.sent) && s.lastRun >= clearLosses && f.sent-s.returnedAt >= shortestSilence
+}
+
+// othersMeasure reports whether the other members may still be sending trains to a modem that could not answer their first ones.
+// That this member's own was answered shows little: it may have had a new period to itself.
+func (l *line) othersMeasure(now time.Duration) bool {
+	return l.account.strained && !l.slowed && now < l.silences.measuredBy
 }
 
 // mayHaveRunOut reports whether the committee's own pings can explain a silence that begins now.
@@ -89,7 +104,7 @@ func (l *line) mayHaveRunOut(now time.Duration) bool {
 		return false
 	case l.flaps(now):
 		return false
-	case m.Counts > 0, l.silences.excused && l.silences.awaitsNext(now):
+	case m.Counts > 0, l.othersMeasure(now), l.silences.excused && l.silences.awaitsNext(now):
 		return true
 	case m.At == 0:
 		return l.heard != longAgo || !l.eager
@@ -167,8 +182,12 @@ func (l *line) followSilence(f *flight) {
 		s.answeredAt, s.explained, s.grudged, s.watchedFrom = f.sent, false, false, never
 		return
 	}
+	if s.answeredAt == longAgo {
+		s.lostFirst = inRow
+	}
 	if inRow == 1 {
 		s.beganAt, s.explained = f.sent, l.mayHaveRunOut(f.sent)
+		s.troubled = l.watching || l.losses.Likely()
 	}
 	// A modem that is not measured yet may have no answer to spare for a second look at each lost probe.
 	closely := !l.checks() || l.modem.Counts > 0 || !f.excused && l.unexcused+1 >= checkAfterLosses
@@ -180,9 +199,14 @@ func (l *line) followSilence(f *flight) {
 // noteReturn takes the end of a silence that a period could have made.
 func (l *line) noteReturn(at time.Duration) {
 	s := &l.silences
-	again := s.awaitsNext(at)
+	first, again := s.returnedAt == longAgo, s.awaitsNext(at)
 	if !again || at < s.measuredBy {
 		s.recurred = 0
+	}
+	// A member misses the start of most short outages, so the first ones pass for bursts. Together they count as one.
+	afterOutages := s.troubled && s.lastRun >= outageLosses
+	if !again && afterOutages && at >= s.measuredBy {
+		s.recurred = 1
 	}
 	scattered := s.scattered()
 	s.returnedAt, s.excused, s.shortRuns = at, s.explained, 0
@@ -195,13 +219,16 @@ func (l *line) noteReturn(at time.Duration) {
 		return
 	}
 	// The silence has added to the evidence of partial loss, so all of that goes. If there was other trouble, the line is blind meanwhile.
-	if again || scattered {
+	if again || scattered || s.troubled {
 		s.doubtUntil = at + recursWithin
 	}
 	l.modem.fell, l.recent = true, recent{}
-	// If trains may have caused it, so may the daily ones. Otherwise it casts no doubt on the budget, and a real outage must leave no mark.
+	// If trains may have caused it, so may the daily ones, unless the next are answered. Otherwise it casts no doubt on the budget, and a real outage must leave no mark.
 	if l.slowed || l.modem.Counts > 0 || s.answeredAt < s.measuredBy {
-		l.modem.Counts = wholeTrains
+		l.modem.Counts, l.modem.retests = wholeTrains, 0
+		if first {
+			l.modem.retests = mostRetests
+		}
 	}
 }
 

@@ -61,7 +61,9 @@ func (l *line) looksAfterTip(now time.Duration) int {
 	if l.pooled.allowance.hearsay.count(now) >= afterTip {
 		room = l.roomInMinute(now)
 	}
-	if l.measured && !l.slowed && now-l.silences.returnedAt < rest { // Tips may have caused that silence, and must not cause the next.
+	// Tips may have caused a recent silence, and must not cause the next. A member's own losses are no hearsay.
+	onHearsay := now-l.silences.returnedAt < rest && !l.silences.lostOfLate()
+	if l.measured && !l.slowed && onHearsay {
 		room = min(room, l.shareOfMinute()-l.account.answers.count(now))
 	}
 	const nextTurn = 1

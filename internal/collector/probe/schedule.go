@@ -214,7 +214,8 @@ func (p *Prober) nextTurn(l *line) time.Duration {
 
 // excused reports whether a train may be using up a line's answers now.
 func (p *Prober) excused(l *line) bool {
-	return l.measured && l.modem.drainable() && !l.modem.ignoring() && !l.eager && p.inSlot(l)
+	drainable := l.modem.drainable() || l.othersMeasure(p.now)
+	return l.measured && drainable && !l.modem.ignoring() && !l.eager && p.inSlot(l)
 }
 
 func (p *Prober) inSlot(l *line) bool { return l.calendar().busy(p.now + p.offset) }

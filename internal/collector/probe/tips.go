@@ -46,6 +46,16 @@ func (l *line) spend(seat int, now, early time.Duration) bool {
 	return true
 }
 
+// looksAfterLoss returns how many fast probes a lost one brings. An outage uses up most members' tips, so the next fault must be found
+// without them. A member that will have none for a while therefore looks for longer.
+func (l *line) looksAfterLoss(now time.Duration) int {
+	tipSpent := l.Seat < len(l.tips.earned) && now+longestPeriod < l.tips.earned[l.Seat]
+	if tipSpent && !l.limited && now-l.silences.returnedAt < rest {
+		return afterLossAlone
+	}
+	return afterLoss
+}
+
 // tell tips the others, unless they are still acting on the last tip, or could go no faster.
 func (p *Prober) tell(l *line) {
 	if l.pace < l.turn && !l.Coming && p.now >= l.tips.heard+afterTip*l.pace && l.spend(l.Seat, p.now, 0) {

@@ -91,6 +91,7 @@ func (l Learnt) noBudget() bool { return l.Counts > 0 && l.Rate == 0 }
 type modem struct {
 	Learnt
 	doubted bool          // the line's own loss may have spoilt the result
+	retests int           // trains that are still to come in its next slots, while Counts rests on one silence
 	tries   int           // trains in a row that were sent on a doubt
 	rushed  bool          // it has had its train that waits for no slot
 	lossy   bool          // that train gave up, though the modem had answers to spare
@@ -171,10 +172,14 @@ func (p *Prober) bookTrain(l *line) {
 	}
 	c, now := l.calendar(), p.now+p.offset
 	stands := trainEvery/2 + time.Duration(l.phase()*float64(trainEvery))
-	if ranOutTwice := m.Counts == wholeTrains; m.doubted && !ranOutTwice { // Each further train would silence it again.
+	ranOutTwice := m.Counts == wholeTrains // Each further train would silence it again.
+	switch {
+	case m.doubted && !ranOutTwice:
 		stands = min(stands, c.round()*(1<<min(m.tries, 16)-1))
-	} else if l.troubled && m.At != 0 { // It would measure the fault.
+	case l.troubled && m.At != 0: // It would measure the fault.
 		return
+	case m.retests > 0 && m.Counts > 0:
+		stands = 0
 	}
 	m.trainAt = c.next(l.Seat, max(now, min(time.Duration(m.At)*time.Second, now)+stands)) - p.offset
 }

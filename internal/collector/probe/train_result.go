@@ -98,16 +98,19 @@ func (p *Prober) learn(l *line, t *train) {
 	case rate >= fewPings:
 		counts = max(m.Counts-1, 0)
 	}
-	if firstFailed { // The other members may need several trains too.
+	// The others' first trains may have spent the modem before this member's first probes. Its own train then came after theirs.
+	cameLate := t.rushed && l.silences.lostFirst > 1 && p.now < l.silences.measuredBy
+	if firstFailed || cameLate { // The other members may need several trains too.
 		l.account.strained = true
 		l.silences.measuredBy = p.now + wholeTrains*l.calendar().round()
 	}
-	if t.rushed && t.spare { // It answered this one amid the others' first trains, so it has room for their later ones.
+	if t.rushed && t.spare && !cameLate { // It answered this one amid the others' first trains, so it has room for their later ones.
 		l.silences.measuredBy = min(l.silences.measuredBy, p.now+l.turn)
 	}
 	if counts == 0 && (m.Counts > 0 || rate < fewPings) {
 		l.silences.acquit()
 	}
+	m.retests = max(m.retests-1, 0)
 	m.Learnt = Learnt{Rate: rate, At: int64(now / time.Second), Stated: p.stated(l), Counts: counts}
 	m.spoilt, m.fell = spoilt && m.drainable(), rate < min(fewPings, before/2)
 
