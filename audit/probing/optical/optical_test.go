@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/offline/backtest"
 	"github.com/quorvet/quorvet/internal/offline/replay"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -63,4 +64,13 @@ func TestABacktestOpensATicketForAPortThatLosesADecibel(t *testing.T) {
 	if r := i.Reason; r.Metric != metric || math.Abs(r.Value-r.Expected+1) > 0.25 {
 		t.Errorf("its reason is %v", r)
 	}
+}
+
+// The port drifts by so much between two polls that a decibel is no clear step.
+func TestKnownIssueADecibelIsSeldomFoundAtPollsOfFifteenMinutes(t *testing.T) {
+	t.Parallel()
+	s := story(0.2, 15*time.Minute)
+	s.Length, s.Faulty, s.Loss, s.From, s.Until = 30*time.Hour, s.Ports, 1, 24*time.Hour, 30*time.Hour
+	found := len(s.Run().Sizes)
+	knownbug.Shows(t, 2*found < s.Faulty, "%d of %d ports are found", found, s.Faulty)
 }

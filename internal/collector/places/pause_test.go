@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -109,4 +110,14 @@ func TestAFallThatItsReadingsNoLongerShowNeitherAlertsNorIsOver(t *testing.T) {
 			t.Errorf("after %s, the fall does not alert again", name)
 		}
 	}
+}
+
+// A port's levels are not stored with its lines' anchors.
+func TestKnownIssueANewCommitteeDoesNotKnowAPortsEarlierLight(t *testing.T) {
+	p := newPort()
+	p.poll(60, 0)
+	p.start()
+	p.poll(warmPolls/2, 0)
+	found := p.poll(60, -1.2)
+	knownbug.Shows(t, found == 0, "a loss of 1.2 dB is found in %d of 60 polls", found)
 }
