@@ -5,7 +5,7 @@ These were left open by [the last fix](pings-excuses-never-end.md) of a tester's
 | how it showed | cause | fix |
 | --- | --- | --- |
 | With 21 members, outages of 6 s in 20 read healthy for 2 minutes. | The first two passed for bursts, and brought fast probes. Those excused the third, and all evidence went with it. | An excuse does not clear a line that had lost probes in several bursts before: it is blind for 3 minutes. The earlier outages count as one of the three that make a line flap. |
-| An outage while a modem was first measured marked it for two days. | Only daily trains could clear it. | After a first silence, up to three trains come in the next slots. A second silence ends them. |
+| An outage while a modem was first measured marked it for two days. | Only daily trains could clear it. | After a first silence, up to three trains come in the next slots. A second silence ends them, and so does a train that runs out. |
 | 15% loss after an outage was found late. | Members save for 3 minutes, an outage uses up their tips, and a tip brought few probes for an hour. | A member that has lost probes itself follows a tip in full. One with no tip left sends 10 probes after a loss, and not 4. |
 | Beside ten framers, healthy modems that count alerted for minutes while they were first measured. | One member's train had a new period to itself. That member took the modem for unlimited, and the silences of the others' trains for the line's own. | A member whose first probes or first train failed expects the others' trains for two rounds. Until then their slots excuse loss, and silences wait out a period. |
 
@@ -29,6 +29,7 @@ WEIGH
 | Stop saving at the first loss after a silence within the budget | It gained about 20 s on 15% loss. But members that met the end of an outage overdrew again, so outages of 10 s in 60 alerted a minute later. |
 | Ten probes after any loss, whenever the tip is spent | They took the share that a port's extra pings need. Beside hiders, 10% loss on a port took 155 s, where 130 are allowed. |
 | End the retests at the first train that fails | A harmless burst spoils one of 3 s too often. |
+| End them only at a second silence | Short periods make none. Such modems got trains for an hour, and were over their budgets in 19 minutes of 160. |
 
 **Tests.** `TestRandomShortOutagesAreNotHealthyThoughOneIsExcused`, `TestARandomOutageWhileAModemIsFirstMeasuredLeavesNoMark`, `TestSlightLossIsFoundSoonAfterAnEarlierFault` and `TestRandomModemsThatCountSeldomAlertWhileALargeCommitteeMeasuresThemBesideFramers`.
 

@@ -226,7 +226,7 @@ func (l *line) noteReturn(at time.Duration) {
 	// If trains may have caused it, so may the daily ones, unless the next are answered. Otherwise it casts no doubt on the budget, and a real outage must leave no mark.
 	if l.slowed || l.modem.Counts > 0 || s.answeredAt < s.measuredBy {
 		l.modem.Counts, l.modem.retests = wholeTrains, 0
-		if first {
+		if first && s.answeredAt < s.measuredBy {
 			l.modem.retests = mostRetests
 		}
 	}

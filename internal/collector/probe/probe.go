@@ -23,7 +23,7 @@
 //     as limited meanwhile.
 //   - About once a day. The result is kept in data/ping_limits.json, so a restart needs none.
 //   - When loss spoilt its last train. Such trains come ever more seldom, and stop once the modem is seen to count its answers.
-//   - Up to three times in a row, if one silence has had it taken to count its answers. A second silence ends those.
+//   - Up to three times in a row, if one silence has had it taken to count its answers. A second silence ends those, as does one that runs out.
 //   - When it seems to count its answers, and yet keeps falling silent within its budget. This one waits for no turn.
 //   - When it is limited and falls silent. This one waits for no turn, and ends at the first answer. It shows whether
 //     somebody else is using up the modem's answers.

@@ -111,6 +111,9 @@ func (p *Prober) learn(l *line, t *train) {
 		l.silences.acquit()
 	}
 	m.retests = max(m.retests-1, 0)
+	if stoppage >= shortestGap { // It has run out again.
+		m.retests = 0
+	}
 	m.Learnt = Learnt{Rate: rate, At: int64(now / time.Second), Stated: p.stated(l), Counts: counts}
 	m.spoilt, m.fell = spoilt && m.drainable(), rate < min(fewPings, before/2)
 
