@@ -17,9 +17,12 @@ These are in simulated time, with no stated limit.
 | --- | --- | --- |
 | Windows that read healthy, of 20 lines that are down for 6 s in 20 | 10 to 14 | 4 to 6 |
 | Median seconds to their alert | 250 | 200 |
-| Of 36 lines with an outage in their first measurement, those whose next outage of 50 s alerts | 11 | NOMARK |
+| Of 24 lines with an outage in their first measurement, those whose next outage of 50 s alerts | 9 | 24 |
 | Median minutes to find 15% loss after an outage, on two seeds | 5.3, 4.7 | 4.5, 4.3 |
-WEIGH
+| False alerts on random modems that count, beside framers, of 335,994 healthy verdicts | 615 | 397 |
+| Those verdicts that were blind | 71,425 | 74,660 |
+
+The last two rows are the seeds 7200 to 7271 of `countingLines`, for 50 minutes, with 3 to 21 members. Six of those seeds were used to trace the cause.
 
 ## What failed
 
