@@ -314,9 +314,10 @@ func (d *Detector) withHeldStates(b *batch, id MetricID, samples []sample) []sam
 	sent := make([]uint32, m.series.len()) // the offset of each series' newest
 	samples = slices.Clone(samples)
 	for i, s := range samples {
-		// Old samples all count at the window's start, where the newest speaks for them.
+		// Old samples all count when their line was heard, as repeats do, and the newest speaks for them. An earlier time would pass for a slower pace.
 		if newest := m.bindings[s.slot].Source.Newest; newest.Time < b.start && b.origin+int64(s.offset) == b.start>>at.shift {
-			samples[i].value = newest.Value
+			s.value, s.offset = newest.Value, max(s.offset, heard[m.bindings[s.slot].Line])
+			samples[i] = s
 		}
 		sent[s.slot] = max(sent[s.slot], s.offset)
 	}
