@@ -53,14 +53,14 @@ func (c relayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer unlock()
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(15) // Nearly all of the heap is long-lived.
-	}
 	name, _ := relays.HeldBy(self.Name)
 	logger = logger.With("relay", name)
 	running, err := relay.New(relay.Config{Credentials: self.Credentials, Seeds: self.Addresses(), Data: data, Home: c.Dir, Serve: c.Serve, Logger: logger, Dial: joiner.Dial})
 	if err != nil {
 		return err
+	}
+	if os.Getenv("GOGC") == "" { // Nearly all of the heap is long-lived. While the journal is read it only grows, so to collect that often would slow the start.
+		debug.SetGCPercent(15)
 	}
 	front := collector.NewFront(data, logger)
 	listener, err := front.Listen(c.Feeds.Listen, feeds)

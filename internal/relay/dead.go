@@ -26,7 +26,7 @@ const (
 	stoppedFor, crowdedFor = 24 * time.Hour, time.Hour
 	// strayFor is how long a silent line is kept that is in no stream.
 	strayFor = 30 * 24 * time.Hour
-	// mostTested is how many series of one line and metric a collector tests. A line with more in all is crowded.
+	// mostTested is how many series of one line and metric a collector tests. A line with more in all keeps less of its past.
 	mostTested = 128
 	// Of a run of series that came one after another, a crowded line keeps runEnds at each end, and those of the last crowdedFor.
 	runEnds = 8
@@ -99,6 +99,7 @@ func (r *Relay) tidySome(now second) {
 		r.mu.Lock()
 	}
 	r.untidied = r.untidied[share:]
+	r.tellOfCrowdingLocked()
 	if s := r.example; s != nil {
 		r.example = nil
 		r.evictionWarning.Do(func() {
@@ -150,6 +151,7 @@ func (h *shelf) tidy(l *line, now second) {
 	if crowded {
 		h.thinRuns(l, now)
 	}
+	h.reviewCrowding(l, now)
 }
 
 func (h *shelf) dropStopped(l *line, now second, keptFor time.Duration) {
@@ -229,15 +231,16 @@ func (h *shelf) evict(s *series) {
 	h.example = s
 }
 
+func (h *shelf) hasRoom(l *line) bool {
+	stray := l == nil || l.streams == nil
+	return h.count < mostSeries && (l == nil || len(l.series) < mostOfLine) && (!stray || h.strays < mostStrays)
+}
+
 // makeRoom reports whether a line, which may be nil, can have another series.
 // It drops those that have stopped, and then the stalest of those that came when their metric had all that a collector tests.
 func (h *shelf) makeRoom(l *line, now second) bool {
-	hasRoom := func() bool {
-		stray := l == nil || l.streams == nil
-		return h.count < mostSeries && (l == nil || len(l.series) < mostOfLine) && (!stray || h.strays < mostStrays)
-	}
-	if hasRoom() || l == nil {
-		return hasRoom()
+	if h.hasRoom(l) || l == nil {
+		return h.hasRoom(l)
 	}
 	var untested []*series
 	byMetric := map[string][]*series{}
@@ -258,10 +261,10 @@ func (h *shelf) makeRoom(l *line, now second) bool {
 		}
 	}
 	slices.SortFunc(untested, func(a, b *series) int { return cmp.Or(cmp.Compare(a.heard, b.heard), cmp.Compare(a.number, b.number)) })
-	if !hasRoom() {
+	if !h.hasRoom(l) {
 		for _, s := range untested[:min(len(untested), evictedAtOnce)] {
 			h.evict(s)
 		}
 	}
-	return hasRoom()
+	return h.hasRoom(l)
 }

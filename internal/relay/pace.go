@@ -58,6 +58,8 @@ func (s *series) take(e *relayed.Entry, arrived time.Duration) {
 	switch {
 	case s.step > int64(longestRepeat) && !s.measured():
 		s.beats = 0
+	case s.polled() && s.step/stoppedPolls > before && before > 0 && !s.measured(): // It may be sent on change from now on.
+		s.beats = pollBeats / 2
 	case s.polled(), !s.repeats && !s.measured():
 	case s.keepsStep(before):
 		s.beats++

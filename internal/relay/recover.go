@@ -105,7 +105,9 @@ func (p *replay) define(number uint64, d relayed.Definition, now second) *series
 	if earlier != nil { // It had been dropped, and this one took its place.
 		p.drop(earlier)
 	}
-	p.makeRoom(p.lines[d.Line], now)
+	if l := p.lines[d.Line]; l != nil && (len(l.series) >= mostOfLine || p.count >= mostSeries) { // No line has its stream yet, so the bound on strays cannot apply.
+		p.makeRoom(l, now)
+	}
 	p.series[number], p.lastNumber = p.add(number, d, now).after(earlier), max(p.lastNumber, number)
 	return p.series[number]
 }

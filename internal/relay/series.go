@@ -14,7 +14,8 @@ import (
 
 const (
 	// mostSeries bounds the memory. mostOfLine is what one line can take of it, and mostStrays what the lines can that are in no stream.
-	mostSeries, mostOfLine, mostStrays = 1 << 23, 1024, 1 << 20
+	// A line may have one more than a collector tests, which shows a member of any release that it has too many.
+	mostSeries, mostOfLine, mostStrays = 1 << 23, 1024 + 1, 1 << 20
 	// longestWord is more than any feed passes on.
 	longestWord = 256
 )
@@ -28,6 +29,8 @@ type shelf struct {
 	lastNumber uint64
 	// bases has what is added to the totals that the feed has begun again.
 	bases map[*series]float64
+	// outdated has the streams whose members have yet to learn that a line is crowded, or no longer is.
+	outdated []*stream
 	reaper
 }
 
@@ -38,6 +41,8 @@ type line struct {
 	streams []*stream
 	// left is when it last became a stray, if it did in this run.
 	left second
+	// refusedAt is 0 unless it is crowded: see crowded.go.
+	refusedAt second
 	// earlier has the spells before its series' last pauses, and changedAt is when the last of all began.
 	earlier   []spell
 	changedAt int64
@@ -67,7 +72,7 @@ func (h *shelf) find(first *feed.Sample, now second) *series {
 	if known != nil {
 		h.drop(known)
 	}
-	if !h.makeRoom(l, now) {
+	if !h.admits(l, now) {
 		return nil
 	}
 	h.lastNumber++

@@ -123,7 +123,7 @@ func (s *stream) open(place uint64, h *shelf) *opening {
 	o := &opening{place: place, made: time.Now()}
 	o.frames = s.appendHeld(nil, relayed.KindHeld)
 	o.extras = s.appendHeld(relayed.LinesFrames(s.names), relayed.KindReplaced)
-	o.spells = h.spellFrames(s.lines, secondOf(unixNow()))
+	o.spells = append(h.spellFrames(s.lines, secondOf(unixNow())), s.crowdedFrames()...)
 	s.opening = o
 	return o
 }

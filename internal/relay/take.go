@@ -43,7 +43,7 @@ func (r *Relay) Take(samples []feed.Sample, _ bool, receipt *feed.Receipt) {
 	}
 	if s := examples[overflow]; s != nil {
 		receipt.Lost += counts[overflow]
-		receipt.Why = fmt.Sprintf("line %.80q, metric %.80q (a relay holds at most %d series, and %d of one line)", s.Line, s.Metric, mostSeries, mostOfLine)
+		receipt.Why = fmt.Sprintf("line %.80q, metric %.80q (a relay holds at most %d series, and %d of one line)", s.Line, s.Metric, mostSeries, mostOfLine-1)
 		r.account(overflow, counts[overflow], receipt.Why)
 	}
 }

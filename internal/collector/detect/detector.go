@@ -141,6 +141,7 @@ func (d *Detector) SetLines(names []string) {
 			d.clearShelves(name)
 			delete(d.skippedLife, name)
 			delete(d.histories, name)
+			delete(d.marks, name)
 		}
 		moved[i] = to
 	}

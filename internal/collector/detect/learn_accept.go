@@ -18,6 +18,7 @@ func (d *Detector) Accept(line int) (alerting bool) {
 func (d *Detector) AcceptAsOf(line int, given time.Time) (alerting bool) {
 	d.beforeChange()
 	d.clearShelves(d.lines[line])
+	d.acceptMarks(line)
 	d.acceptDowntime(line, given.UnixNano())
 	for m, s := range d.seriesOf(line) {
 		if s.troubled() && s.WellAt <= given.UnixNano() {

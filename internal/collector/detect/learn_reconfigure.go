@@ -28,6 +28,7 @@ func (d *Detector) Reconfigure(config Config) {
 			d.convert(MetricID(id), was)
 		}
 	}
+	d.removeMarks(func(k mark) bool { return k.Until == untilAccepted && !d.givesOnChange(k.Metric, k.Labels) })
 	d.rearrange()
 }
 

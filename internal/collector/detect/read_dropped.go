@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/collector/stream"
@@ -15,6 +16,9 @@ type mark struct {
 	Until  int64
 }
 
+// untilAccepted is for a state that found no room. It misses no polls, so its mark stays until it is tested or ignored, or its line is accepted.
+const untilAccepted = math.MaxInt64
+
 // mostMarks bounds those of a line. Any further streams share the last, which then goes only with time.
 const mostMarks = 32
 
@@ -28,7 +32,7 @@ var whyDropped = map[Outcome]string{
 	Invalid: "its samples are malformed, or too large to be readings",
 	Full:    "there was no room for its samples",
 	Doubled: whyDoubled,
-	Crowded: "the line has more metrics or series than can be tested: ignore some",
+	Crowded: "the line has more metrics or series than can be tested: ignore some, or drop them and accept the line",
 }
 
 // noteOutcome sets or clears the mark of a stream, given what became of its sample.
@@ -39,7 +43,11 @@ func (d *Detector) noteOutcome(line int, st *Stream, one stream.Sample, result O
 	case Standby, Untrusted:
 		d.unmark(line, st)
 	case Crowded:
-		d.mark(line, st, result, d.missedBy(st, at, 0))
+		until := d.missedBy(st, at, 0)
+		if d.givesOnChange(st.Metric, st.Labels) {
+			until = untilAccepted
+		}
+		d.mark(line, st, result, until)
 	case Late, Early, Invalid, Full:
 		m, o := d.bound(st.ref)
 		replica, superseded := !o.fedBy(st) && st.id.Rest == o.Source.Rest, o.fedBy(st) && at <= o.Source.Newest.Time
@@ -140,6 +148,14 @@ func (d *Detector) unmarkSource(r ref) {
 		return k.Metric == m.name && id.Part == o.Source.Part && id.Rest == o.Source.Rest
 	})
 	d.forecast.void(int(o.Line))
+}
+
+// acceptMarks removes those of a line that time would not.
+func (d *Detector) acceptMarks(line int) {
+	name := d.lines[line]
+	if marks := d.marks[name]; marks != nil {
+		d.marks[name] = slices.DeleteFunc(marks, func(k mark) bool { return k.Until == untilAccepted })
+	}
 }
 
 // markOf returns one that a line has in a window with some end, or nil.

@@ -113,6 +113,8 @@ func (in *intake) frame(ctx context.Context, kind wire.Kind, body []byte) error 
 		return in.tellOfSpells(body)
 	case kind == KindLines:
 		return in.list(body)
+	case kind == KindCrowded:
+		return in.readNames(body, in.opening.crowded)
 	case kind == KindHeldEnd:
 		in.restore()
 		return nil

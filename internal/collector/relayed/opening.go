@@ -133,10 +133,15 @@ func (in *intake) list(body []byte) error {
 	if o.listed == nil {
 		o.listed = make(map[string]bool, len(in.lines))
 	}
+	return in.readNames(body, o.listed)
+}
+
+// readNames adds to a set those of a frame's lines that the relay may feed.
+func (in *intake) readNames(body []byte, to map[string]bool) error {
 	r := reader{rest: body}
 	for len(r.rest) > 0 {
 		if name := r.text(); in.lines[name] {
-			o.listed[name] = true
+			to[name] = true
 		}
 	}
 	if r.malformed {

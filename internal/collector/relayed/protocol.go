@@ -6,6 +6,7 @@
 //	KindLines...     the lines that the relay takes the stream to have
 //	KindReplaced...  the series that seem to go on under other labels
 //	KindSpells...    when the series of some lines were sent, so that the collector can tell that itself
+//	KindCrowded...   the lines that have had a series for which the relay had no room
 //	KindSamples...   what the relay's queue has between the collector's place and the time of those values, whichever is first
 //	KindHeldEnd
 //	KindSamples...   all that comes later
@@ -44,9 +45,11 @@ const (
 	KindReplaced wire.Kind = 107
 	// KindSpells has a chunk with two entries for each spell of a series: the times of its first sample and its last.
 	KindSpells wire.Kind = 108
+	// KindCrowded is like KindLines.
+	KindCrowded wire.Kind = 109
 )
 
-// ListsLines is the version of a Subscription from which it gets KindLines and KindReplaced, and TellsSpells that from which it gets KindSpells.
+// ListsLines is the version of a Subscription from which it gets KindLines and KindReplaced, and TellsSpells that from which it gets KindSpells and KindCrowded.
 const ListsLines, TellsSpells = 1, 2
 
 const (
@@ -88,15 +91,18 @@ func DecodeSubscription(body []byte) (Subscription, error) {
 }
 
 // LinesFrames returns one whole KindLines or more.
-func LinesFrames(names []string) (frames []byte) {
+func LinesFrames(names []string) []byte { return NamesFrames(KindLines, names) }
+
+// NamesFrames is LinesFrames for any kind that is like it.
+func NamesFrames(kind wire.Kind, names []string) (frames []byte) {
 	var body []byte
 	for _, name := range names {
 		body = appendText(body, name)
 		if len(body) >= FullChunk {
-			frames, body = append(frames, wire.Frame(KindLines, body)...), body[:0]
+			frames, body = append(frames, wire.Frame(kind, body)...), body[:0]
 		}
 	}
-	return append(frames, wire.Frame(KindLines, body)...)
+	return append(frames, wire.Frame(kind, body)...)
 }
 
 // SamplesFrame returns a whole KindSamples.

@@ -86,7 +86,7 @@ const (
 var whyLacking = map[lack]string{
 	unrestored: "has yet to give its states",
 	unlisted:   "has not heard of it from the aggregators",
-	crowded:    "has more series than a collector can take: drop the labels that keep changing, or the metrics that are not needed",
+	crowded:    "has more series than it or a collector can take: drop the labels that keep changing, or the metrics that are not needed",
 }
 
 // setLinesLocked takes the lines of a new assignment. The next connection brings the states of those that are new.

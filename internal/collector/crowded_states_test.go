@@ -1,0 +1,45 @@
+package collector
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+)
+
+func playErrors(b *bench, windows int, more string) string {
+	before := len(b.sent())
+	for range windows {
+		b.write("link,line=L0 in_errors=7i\n%s", more)
+		time.Sleep(window)
+	}
+	return story(b.sent()[before:], 0)
+}
+
+func TestAStateWithNoRoomBlindsItsLineUntilThatIsAccepted(t *testing.T) {
+	data, config := t.TempDir(), rules{"link_up": {OnChange: true}}
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchWith(t, data, assignment(0, names(0, 1)), config)
+		for i := range detect.MaxSiblings + 1 {
+			b.write("link,line=L0,ifName=e%d up=1", i)
+		}
+		wantLetters(t, playErrors(b, 10, ""), `\?+`)
+		b.stop()
+		b = newBenchWith(t, data, assignment(0, names(0, 1)), config)
+		wantLetters(t, playErrors(b, 3, ""), `\?+`)
+		b.acceptNow(0)
+		wantLetters(t, playErrors(b, 3, ""), `\??\.+`)
+	})
+}
+
+func TestAStateThatWasPolledHoldsOnceItIsSentAfterItsStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchWith(t, "", assignment(0, names(0, 1)), rules{"link_up": {OnChange: true}})
+		playErrors(b, 25, "link,line=L0 up=1")
+		playErrors(b, 3, "link,line=L0 up=0")
+		wantLetters(t, playErrors(b, 8, ""), `A+\?+`)
+		b.write("link,line=L0 up=1")
+		wantLetters(t, playErrors(b, 40, ""), `\?*\.+`)
+	})
+}
