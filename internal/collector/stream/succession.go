@@ -119,7 +119,8 @@ func (c change) explains(old, next Spell) bool {
 	// Otherwise the labels must have gone back to those of an earlier turn, in which the next state had its first word.
 	began, returned := c.old[len(c.old)-1].First, c.next[len(c.next)-1].First
 	hadTurn := c.next[0].Last < began && c.isTurnOfNext(next.First)
-	keptToItsTurn := !c.isTurnOfNext(old.First+slack) && old.Last-slack <= returned
+	beganInItsTurn := !c.isTurnOfNext(old.First) || !c.isTurnOfNext(old.First+slack)
+	keptToItsTurn := beganInItsTurn && old.Last-slack <= returned
 	return hadTurn && keptToItsTurn
 }
 

@@ -1,0 +1,41 @@
+package stream
+
+import (
+	"testing"
+	"time"
+)
+
+// Each letter of polls is a second: a or b for the label that was polled in it, and x for both.
+func TestAStateIsReplacedOnlyWithProof(t *testing.T) {
+	const second = int64(time.Second)
+	for name, c := range map[string]struct {
+		polls string
+		// These are the seconds of the first and last words of the states under a and b.
+		a, b [2]int64
+		want Relation
+	}{
+		"a rename":                    {"aaaaaaaabbb", [2]int64{0, 3}, [2]int64{8, 8}, Replaced},
+		"one poll so far":             {"aaaaaaaab", [2]int64{0, 3}, [2]int64{8, 8}, Changing},
+		"the old one had no polls":    {"        bbb", [2]int64{0, 3}, [2]int64{8, 8}, Unproven},
+		"one poll had both":           {"aaaaaaaxbbb", [2]int64{0, 8}, [2]int64{8, 8}, Beside},
+		"a slower link beside it":     {"aaaabaaaabbb", [2]int64{0, 9}, [2]int64{9, 9}, Beside},
+		"a backup takes the counters": {"aaaaaaaabbb", [2]int64{0, 8}, [2]int64{0, 9}, Beside},
+		"the old one speaks later":    {"aabbbbbbbbb", [2]int64{0, 9}, [2]int64{2, 10}, Beside},
+		"a brief rename is undone":    {"bbbbbbbbaaabbb", [2]int64{8, 9}, [2]int64{0, 11}, Replaced},
+		"the polls have gone back":    {"aaaabbbbaaa", [2]int64{0, 0}, [2]int64{4, 4}, Unproven},
+	} {
+		var polls History
+		for at, letter := range c.polls {
+			for _, value := range map[rune]string{'a': "a", 'b': "b", 'x': "ab"}[letter] {
+				polls.Add(Spell{Rest: Labels("k=" + string(value)), First: int64(1+at) * second, Last: int64(1+at) * second})
+			}
+		}
+		state := func(rest Labels, words [2]int64) Spell {
+			return Spell{Rest: rest, First: (1 + words[0]) * second, Last: (1 + words[1]) * second}
+		}
+		evidence := Evidence{Polls: []History{polls}}
+		if got := evidence.Relate(state("k=a", c.a), state("k=b", c.b)); got != c.want {
+			t.Errorf("%s: the relation is %d, and not %d", name, got, c.want)
+		}
+	}
+}
