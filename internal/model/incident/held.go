@@ -213,6 +213,15 @@ func (s side) withoutHeld(parts []part) (due []part) {
 	return due
 }
 
+// heldWith counts the lines whose tickets were held in the young windows up to a part's, and that still alert.
+// They come due a few at a time, but are as many as if they had not been held.
+func (t *Tracker) heldWith(p part) int {
+	if p.from != nil || p.Onset == t.window || p.empty() {
+		return 0
+	}
+	return t.diary.between(topicHeld, p.Onset-young+1, p.Onset).CountIn(t.history.clear.Word)
+}
+
 // holdBack notes when some lines would have got their tickets, unless that is known.
 func (t *Tracker) holdBack(c Cohort) {
 	c.Lines = c.Lines.In(func(at int) uint64 { return ^t.heldBack.lines.Word(at) })

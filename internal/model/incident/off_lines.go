@@ -41,11 +41,12 @@ func (o *offLines) now(at int) uint64 { return o.windows[0].Word(at) }
 // does not go off anew when a poll of it is lost.
 func (h *history) wentOff(windows int) lineset.Mask {
 	return func(at int) uint64 {
-		unseen := h.off.now(at)
+		lines := h.off.now(at) &^ h.never.Word(at) // Most have been off for hours.
+		unseen := lines
 		for age := 1; age <= windows && unseen != 0; age++ {
 			unseen &= h.blind.word(at, age) | h.off.undecided[age].Word(at)
 		}
-		return h.off.now(at) &^ unseen
+		return lines &^ unseen
 	}
 }
 

@@ -27,13 +27,15 @@ func (t *Tracker) placePower() {
 // so those bring with them its lines whose cover is about to end.
 func (s side) newlyOff() lineset.Set {
 	h := &s.history
-	loose := lineset.Select(s.topology.Len(), func(at int) uint64 { return h.off.now(at) & s.free(at) & s.covers(at) })
-	unspared := loose.In(func(at int) uint64 { return ^s.spared.Word(at) })
-	uncovered := unspared.In(s.uncovered.Word)
+	loose := func(at int) uint64 { return h.off.now(at) & s.free(at) & s.covers(at) }
+	lines := lineset.Select(s.topology.Len(), func(at int) uint64 {
+		longOff := h.never.Word(at) & h.off.windows[2*recent].Word(at) &^ s.uncovered.Word(at)
+		return loose(at) &^ (longOff | s.spared.Word(at))
+	})
+	uncovered := lines.In(s.uncovered.Word)
 	due := s.topology.censusOf(uncovered)
-	soonDue := s.soonDue.In(loose.Word).Where(func(line uint32) bool { return due.in(s.topology.from(tierNode, line)) > 0 })
-	lines := s.withoutEarlier(unspared.In(h.wentOff(young))).Union(s.mostOfTheirPorts(unspared.In(h.foundOff)))
-	return lines.Union(uncovered).Union(soonDue)
+	soonDue := s.soonDue.In(loose).Where(func(line uint32) bool { return due.in(s.topology.from(tierNode, line)) > 0 })
+	return lines.In(h.wentOff(young)).Union(s.mostOfTheirPorts(lines.In(h.foundOff))).Union(uncovered).Union(soonDue)
 }
 
 // mostOfTheirPorts returns those of some lines that are over half of their port. Households alone seldom add up to that.
@@ -93,6 +95,8 @@ func (s side) housePowerCuts(lines lineset.Set) {
 		}
 	}
 	lines = lines.Where(func(line uint32) bool { return touched[s.topology.from(tierNode, line)] })
+	covered := lines.In(func(at int) uint64 { return s.uncovered.Word(at) | s.spared.Word(at) })
+	lines = s.withoutEarlier(lines.Without(covered)).Union(covered)
 	for len(lines) > 0 {
 		first := lines.First()
 		region := s.topology.from(tierRegion, first)

@@ -164,3 +164,18 @@ func TestANodeThatGoesDarkInAPowerCutPagesOnceAfterTwoMinutes(t *testing.T) {
 		}
 	}
 }
+
+// On an evening, households that have lost their gasps come too fast to be listed.
+func TestAHoldAddsNoTicketsForAnEveningsLostGasps(t *testing.T) {
+	for _, policy := range []string{"", "ticket_after: 5m"} {
+		s, standing, households := newScene(t, 200*node), every(4*port, 1, 1000), every(node, 0, 180)
+		s.label(policy, nil)
+		s.play(80, seen{clear: standing}) // Beside these, the evening is no surge.
+		for window := range 130 {
+			s.play(1, seen{clear: slices.Concat(standing, households[:min(2*window, len(households))])})
+		}
+		if tickets := slices.DeleteFunc(s.saved, func(i saved) bool { return i.Scope.Level != incident.LevelLine }); len(tickets) != 48 {
+			t.Errorf("under %q, %d lines have tickets", policy, len(tickets))
+		}
+	}
+}

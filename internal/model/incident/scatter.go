@@ -195,6 +195,7 @@ func (s side) list(parts []part, ending *tracked) {
 		if p.from != nil && p.from != ending {
 			continue
 		}
+		tooMany := max(clear, s.heldWith(p)) >= burst
 		gathered := p.Lines.Where(func(line uint32) bool {
 			own := site{tierLine, line}
 			host := s.find(own, s.admits)
@@ -204,7 +205,7 @@ func (s side) list(parts []part, ending *tracked) {
 			case host != nil:
 			case s.pagesAlone(line):
 				host = s.open(Fault, s.topology.scope(own, line))
-			case clear >= burst, known && (crowded || !sudden):
+			case tooMany, known && (crowded || !sudden):
 				return true
 			case crowded && sudden && s.strayed(topicStrays, line, 0) >= 2, known && s.strayed(topicRepeats, line, 0) >= 2:
 				return true
