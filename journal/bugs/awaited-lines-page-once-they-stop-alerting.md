@@ -8,6 +8,8 @@
 
 **Cause,** from reading. `awaitCauses` holds only the lines that alert in the newest window, while `place` takes any that alerted in the last six.
 
-**Still open.** A fix has not been tried. Keep a line waiting until its cause has come.
+The first story had another cause. A leader that was over 32 windows behind asked no questions, so the last window before a long outage had no causes.
 
-**Test.** `TestKnownIssueAPowerCutThatAwaitsItsCausePagesAfterAnOutage`.
+**Fix.** A line that waited at its last alert goes on waiting until it alerts again or goes blind, and a new leader asks about those alerts. A backlog is asked about too, until it has spent 3 s on answers.
+
+**Test.** `TestAPowerCutExplainsOnlyWhatFitsItWheneverTheAlertsCome`.

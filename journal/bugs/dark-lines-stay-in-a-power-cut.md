@@ -8,6 +8,6 @@
 
 **Cause,** from reading. `releasePowered` lets blind lines go only once their port's power is back, or if they have had verdicts for two windows.
 
-**Still open.** A fix has not been tried. Release each line once it has not been off for 5 minutes.
+**Fix.** A blind line leaves its power cut once it has had a verdict since it was off, or has not been off for 5 minutes. `TestLinesThatWereOffLongAgoAreNoLostGasps` had relied on the bug, and now has undecided lines. Another helper accepted that.
 
-**Test.** `TestKnownIssuePartOfAPortThatGoesDarkInAPowerCutNeverPages`.
+**Test.** `TestAPowerCutExplainsOnlyWhatFitsItWheneverTheAlertsCome`.

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. The power cut still holds the lines. `placeLate` does not run `releasePowered`, and the next window shows them only as undecided.
 
-**Still open.** A fix has not been tried. Let a late alert release a line as a prompt one does.
+**Fix.** Late alerts release a power cut's lines as prompt ones do, unless the line has been off since their window.
 
-**Test.** `TestKnownIssueLateAlertsOfLinesThatWereOffDoNotPage`.
+**Test.** `TestAPowerCutExplainsOnlyWhatFitsItWheneverTheAlertsCome`.

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. Only `Step` gives lost gasps to a power cut, and only lines that alert in the set. `placeLate` has them wait while their node is going off, which ends after a minute.
 
-**Still open.** A fix has not been tried. Let a power cut take lost gasps from late alerts.
+**Fix.** A power cut takes lost gasps from late alerts too. Such a line counts as down since the first of them.
 
-**Test.** `TestKnownIssueLostGaspsWhoseAlertsComeLatePage`.
+**Test.** `TestAPowerCutExplainsOnlyWhatFitsItWheneverTheAlertsCome`.

@@ -8,6 +8,6 @@
 
 **Cause,** from reading. The first live window has the new lines wait for a power cut, so they are in no incident when their late alerts come.
 
-**Still open.** A fix has not been tried.
+**Fix.** A line that still alerts, and only waits, is not found afterwards.
 
-**Test.** `TestKnownIssueAStandingFaultPagesTwiceAfterAnOutageWithAPowerCut`.
+**Test.** `TestAPowerCutExplainsOnlyWhatFitsItWheneverTheAlertsCome`.
