@@ -17,4 +17,4 @@ This covers `report-old-off-lines-are-a-power-cut`, `use-left-lines-lose-their-c
 
 **Cost.** A cut of ten lines or more waits a minute if at least as many of its port go off just then, and it could be that port's lost gasps.
 
-**Left.** H15's off lines stay off, since a last-down cause never changes. Nokia's profile has no causes, for want of a source. `backtest` does not ask whether samples have stopped, so it pages a dark node after 5 minutes.
+**Left.** H15's off lines stay off, since a last-down cause never changes. Nokia's profile has no causes, for want of a source.

@@ -63,7 +63,7 @@ func Run(ctx context.Context, recording *replay.Recording, options Options) (*Re
 			return nil, err
 		}
 		repaired := func(r incident.Repair) bool { return !c.fallen(r, window.Number) }
-		changes, err := tracker.Step(incident.Window{Record: record, Labels: options.Labels(), Warming: c.warming, Causes: c.causes, Repaired: repaired}, c.epoch)
+		changes, err := tracker.Step(incident.Window{Record: record, Labels: options.Labels(), Warming: c.warming, Unpolled: c.unpolled, Causes: c.causes, Repaired: repaired}, c.epoch)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
 		}
@@ -143,6 +143,13 @@ func (c *cluster) warming(lines lineset.Set) lineset.Set {
 	return lines.Where(func(line uint32) bool {
 		column, recorded := c.column(line)
 		return recorded && c.recording.WarmingUp(column)
+	})
+}
+
+func (c *cluster) unpolled(lines lineset.Set) lineset.Set {
+	return lines.Where(func(line uint32) bool {
+		column, recorded := c.column(line)
+		return recorded && c.recording.Unpolled(column)
 	})
 }
 

@@ -98,6 +98,9 @@ func (r *Recording) Cause(line int) wire.Cause { return r.detector.AlertCause(li
 // HungUp reports whether a line was off in the last window only because its modem ended its session.
 func (r *Recording) HungUp(line int) bool { return r.detector.HungUp(line) }
 
+// Unpolled reports whether a line was down, and its samples had stopped by the last window.
+func (r *Recording) Unpolled(line int) bool { return r.detector.Unpolled(line) }
+
 // Why returns the reason for a line's alert in the last window, or none.
 func (r *Recording) Why(line int) (reason wire.Reason) {
 	if levels := r.detector.Why(line); len(levels) > 0 {
