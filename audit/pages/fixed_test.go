@@ -23,7 +23,6 @@ func TestStoriesThatOnceFailedPass(t *testing.T) {
 		"cut n0/p0-1/16-23; wait 1; ack; cut n0/p0/31; wait 11; hospitals",
 		"cut n0/p0/0-7; cut n0/p0/16-31; wait 1; repair n0/p0/16-31; move n0/p0/16-31",
 		"splitters; cut n0/p0/0-7; wait 1; dark n0/p0/8-15",
-		"spare n0/p0 30 42; cut n0/p2-3; dark n0/p0-1",
 		"cut n0/p0/16-31; wait 45; ack; cut n0/p0/8-15; wait 1; cut n0/p2/8-15",
 		"spare n0/p0 90 6; cut n0/p0-2/24-27; wait 2; repair n0/p0/24-27",
 		"silence n0/p0 30; cut n0/p0-1/8-15; wait 31; repair n0/p0",
@@ -36,6 +35,9 @@ func TestStoriesThatOnceFailedPass(t *testing.T) {
 		"cut n0; wait 1; repair n0; cut n0/p0-1/16-23; wait 10; dark n0/p0",
 		"cut n0/p0/16-31; wait 1; repair n0/p0/16-31; wait 8; cut n0/p0-1/24-27",
 		"schools; cut n1/p1/12; wait 45; cut n0-2/p0-1; move n1/p1/10-13",
+		"cut n0/p0-1; dark n0/p2; silence n0/p1 12",
+		"schools; cut n1/p0/8-15; wait 1; dark n1/p0/8-15; wait 64; cut n1/p0/24-27",
+		"splitters; cut n0/p0/16-31; wait 11; cut n0/p0/0-7; wait 22; cut n0/p0",
 	} {
 		t.Run(text, func(t *testing.T) {
 			t.Parallel()

@@ -206,7 +206,7 @@ func (t *Tracker) page(c *tracked, news int) {
 // pagesBySize reports whether an incident has enough lines to page. One cut can make some lines of a place alert, and
 // leave others without data. The two incidents then count together, and the blind one waits while the fault pages for both.
 func (t *Tracker) pagesBySize(c *tracked) bool {
-	lines := c.Lines
+	lines, other := c.Lines, t.sibling(c)
 	if t.graced != nil {
 		lines -= c.count(t.graced.Word)
 	}
@@ -223,23 +223,10 @@ func (t *Tracker) pagesBySize(c *tracked) bool {
 		return false
 	case t.pagesWithSibling(c, lines):
 		return true
-	case c.Kind == Blind && t.waitsForFault(c):
+	case other != nil && t.waitsFor(c, other):
 		return false
 	}
 	return lines+c.borrowed() >= t.policy.PageLines || t.wholePortIsDark(c)
-}
-
-// waitsForFault reports whether the page of a blind ticket's place stands for it. That of its node does if they failed in one moment.
-func (t *Tracker) waitsForFault(blind *tracked) bool {
-	if fault := t.sibling(blind); fault != nil && t.waitsFor(blind, fault) {
-		return true
-	}
-	node := t.topology.from(tierNode, blind.cohorts[0].Lines.First())
-	return blind.site.tier == tierPort && node.tier == tierNode && t.find(node, func(c *tracked) bool {
-		standing := c.Kind == Fault && c.pagedForPlace() && c.Lines > 0 && c.silenced == blind.silenced
-		sameMoment := max(blind.Window-c.Window, c.Window-blind.Window) <= shortestDark+together
-		return standing && sameMoment && t.waitsFor(blind, c)
-	}) != nil
 }
 
 // pagesWithSibling reports whether so many lines of a fault, and the few blind ones of its place, are together enough to page.

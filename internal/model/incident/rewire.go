@@ -55,7 +55,10 @@ func (t *Tracker) follow(c *tracked) {
 		return
 	}
 	t.settle(c, home.site, home.line)
-	t.sides(c.Kind, func(s side) { s.expel(c, c.parts(math.MinInt64, away.In(s.covers).Word)) })
+	t.sides(c.Kind, func(s side) { // Those in the minute after their silence must leave too.
+		own := away.Where(func(line uint32) bool { return t.silenced.Has(line) == s.silenced })
+		s.expel(c, c.parts(math.MinInt64, own.Word))
+	})
 }
 
 // followRepaired files an incident that has no lines left under the place of its tier to which all that it had have gone.

@@ -146,7 +146,11 @@ func (t *Tracker) standsThrough(c *tracked, rule PageRule) int64 {
 	case rule.By == "":
 		return t.latestOutage(c)
 	}
-	return max(c.Settles, t.latestOutage(c)+young-1)
+	began := t.latestOutage(c)
+	if began < c.Paged+young { // That is still the outage for which it rang.
+		began = c.Paged
+	}
+	return max(c.Settles, began+young-1)
 }
 
 // latestOutage returns the window in which a place's incident last paged, or was struck.
@@ -170,7 +174,7 @@ func (s side) countOthers(rule PageRule, groups []*ruledGroup) {
 		return
 	}
 	if rule.By != "" {
-		counts := s.countValues(rule, linesOfParts(s.ruledParts()))
+		counts := s.countValues(rule, linesOfParts(s.ruledParts(s.history.faulty)))
 		for _, g := range groups {
 			g.others = counts[g.label.Value]
 		}
@@ -193,11 +197,11 @@ func (t *Tracker) countValues(rule PageRule, lines lineset.Set) map[string]int {
 	return counts
 }
 
-// ruledParts returns the lines that alert in rules' pages.
-func (s side) ruledParts() (parts []part) {
+// ruledParts returns the lines of a mask that are in rules' pages.
+func (s side) ruledParts(mask lineset.Mask) (parts []part) {
 	for _, c := range s.cases {
 		if c.Ruled && s.owns(c) {
-			parts = append(parts, c.parts(math.MinInt64, s.ungraced(s.history.faulty))...)
+			parts = append(parts, c.parts(math.MinInt64, s.ungraced(mask))...)
 		}
 	}
 	return parts

@@ -230,7 +230,7 @@ func (t *Tracker) wouldPageAgain(c *tracked, lines lineset.Set) bool {
 		return false
 	}
 	if slices.ContainsFunc(t.policy.Page, func(r PageRule) bool { return r.By == c.pagedLabel().Name }) {
-		others := slices.DeleteFunc(side{Tracker: t, kind: Fault, silenced: c.silenced}.ruledParts(), func(p part) bool { return p.from == c })
+		others := slices.DeleteFunc(side{Tracker: t, kind: Fault, silenced: c.silenced}.ruledParts(t.history.faulty), func(p part) bool { return p.from == c })
 		lines = lines.Union(linesOfParts(others))
 	}
 	return t.meetsItsRule(c, lines)
