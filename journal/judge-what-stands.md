@@ -17,7 +17,7 @@
 | A stored spell for each line, beside the incidents | An incident's cohorts already are that for every line that could page, and the diary has those that wait. A second copy needs a new format, and can disagree. It was not built. |
 | Grouping all old lines in every window | Modems that are off would be tested again and again, for as long as they stay off. It was not built. |
 | Keeping lines on the silenced side for their minute | Lines that fail in that minute would get a page of their own, and the others a second one. It was not built. |
-| Letting any blind port wait for its node's fault | A port that went dark 3 minutes later had no page, and two random tests failed. It now waits only if both began in one moment. |
+| Letting any blind port wait for its node's fault | A port that went dark 3 minutes later had no page, and two random tests failed. Kept to one moment, it only moved the needless page to another story, so it was undone. |
 | Counting lines that were moved out of a page | A day of single moves added up to ten in a node, and paged. They failed with their former place, so they are left out while its page goes on. |
 
 ## What it costs

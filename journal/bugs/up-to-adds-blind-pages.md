@@ -8,6 +8,6 @@
 
 **Cause,** from reading. A blind incident waits for the fault's page only if both have the same place, and one port alone is not the node.
 
-**Fix.** A blind port that began with its node's fault waits for that page, as a blind node does.
+**Still open.** Letting a blind port wait for its node's fault was tried, and undone. It hid ports that went dark minutes later. Kept to one moment, it made a plain silence add a page in the same way.
 
-**Test.** `TestStoriesThatOnceFailedPass` plays `spare n0/p0 30 42; cut n0/p2-3; dark n0/p0-1`. It replaces `TestKnownIssueAnUpToAddsPagesForTheBlindPortsOfACutNode`.
+**Test.** `TestKnownIssueAnUpToAddsPagesForTheBlindPortsOfACutNode`.
