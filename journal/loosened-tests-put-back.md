@@ -15,7 +15,7 @@ A tester compared the tests of 66aeeab5 with those of 0.7.0, and listed the ones
 ## Not fixed
 
 **The 502** (`page-acknowledged-fault-rings-after-502`). `TestAPageThatRangThoughItsPostFailedEndsAfterACrash` has an Alertmanager that takes posts while every request gets a 502. Until it returns, that looks like one that is down.
-Posting only once a read has worked would tell them apart, but would hold pages behind any proxy that fails reads.
+Posting only once a read has worked would tell them apart, but would hold pages behind any proxy that fails reads. It was [fixed later](bugs/page-acknowledged-fault-rings-after-502.md) in another way.
 
 **The width of `withheld`.** The rule itself blinds lines that the absent members could not have made alert, so a narrower excuse would fail runs by chance.
 The audit's own bound, 1/p, would narrow nothing: 1,000 over 11 seats is more than the 20 that an alert needs. The rule must change first: `TestKnownIssueMembersWithoutDataBlindALineThatTheyCouldNotHaveMadeAlert`.

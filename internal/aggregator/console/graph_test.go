@@ -68,5 +68,10 @@ func TestADegradedPortsTicketAndItsRowShowItsGraph(t *testing.T) {
 		b.sees("Metrics of port port-3 in the last day")
 		b.until(fitsTheScreen)
 		b.picture(fmt.Sprint("port-", width))
+		b.until(`[...document.querySelectorAll("tbody tr")].filter(r => r.innerText.includes("degraded")).map(r => r.querySelector("a").innerText).join() === "port-2"`)
+		b.activate("Show the last hour")
+		b.sees("Metrics of port port-3 in the last hour")
+		b.visit("network")
+		b.sees("1 degraded")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -243,7 +244,13 @@ func (r *Replica) Evidence(_ context.Context, window int64, line uint32) ([]wire
 	if err != nil {
 		return nil, err
 	}
-	return testimonies(epoch, line), nil
+	said := testimonies(epoch, line)
+	if annex, _ := r.store.Annex(window); slices.Contains(annex.Off, line) {
+		for at := range said[2:] {
+			said[2+at] = wire.Testimony{Collector: said[2+at].Collector, Verdict: wire.Off}
+		}
+	}
+	return said, nil
 }
 
 // Reason is that of every fault. Its metric's name would be markup, or a formula, if it were not kept as text.

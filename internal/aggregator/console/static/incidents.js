@@ -216,7 +216,7 @@ export function incidentView(context) {
   return {
     title: `Incident ${id}`,
     element: h("div", {}, head, graph.element, h("div", { class: "columns" },
-      h("div", { class: "stack" }, card("Where", by.element, places.element), card("History", context.me.role !== "reader" && noteForm(context, id), events.element), card("Evidence as it opened", evidence.element)),
+      h("div", { class: "stack" }, card("Where", by.element, places.element), card("History", context.me.role !== "reader" && noteForm(context, id), events.element), card("Evidence as it opened or escalated", evidence.element)),
       card("Lines", which.element, lines.element))),
     async refresh(status) {
       const [incident] = await Promise.all([get(base), events.refresh(), lines.refresh(which.values()), places.refresh(by.values()), evidence.refresh()]);

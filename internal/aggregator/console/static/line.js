@@ -10,7 +10,7 @@ import { lineSearch } from "./search.js";
 import { card, filters, lineLink, paced, pagedList, quiet, searchBox, select, table, tag, when } from "./widgets.js";
 
 /** @type {Record<string, string>} */
-const verdicts = { outlier: "faulty", normal: "normal", no_data: "no data", missing: "no report", quarantined: "quarantined" };
+const verdicts = { outlier: "faulty", normal: "normal", off: "off", no_data: "no data", missing: "no report", quarantined: "quarantined" };
 
 /** @param {WindowLine["state"] | Spell["state"]} state */
 export const stateTag = (state) =>
@@ -94,7 +94,7 @@ function historyCard(past, status, period) {
       "From:main": (s) => lineLink(past.place.line, { window: s.from_window, span: period }, moment(s.start)),
       "For:number": (s) => between(s.start, s.end),
       "Peak e-value:number:wide": (s) => s.peak_e !== undefined && magnitude(s.peak_e),
-    }, `Neither alerting nor blind since ${start}.`),
+    }, `Neither alerting nor blind nor off since ${start}.`),
     past.next && h("div", { class: "pager" }, lineLink(past.place.line, { cursor: past.next, span: period }, "Earlier")));
 }
 

@@ -1,5 +1,6 @@
 // @ts-check
 // The network at a glance: its regions, then a region's nodes, then a node's ports.
+import { get, refused } from "./api.js";
 import { draw, h, svg } from "./dom.js";
 import { count, moment, percent, plural } from "./format.js";
 import { graphCard } from "./graph.js";
@@ -27,6 +28,29 @@ function shares({ faulty_lines, blind_lines, total_lines }) {
   const [faulty, blind] = [faulty_lines, blind_lines].map((lines) => lines && Math.max(0.5, (100 * lines) / total_lines));
   return svg("svg", { class: "shares", viewBox: "0 0 100 1", preserveAspectRatio: "none", "aria-hidden": "true" },
     svg("rect", { class: "alert", width: faulty, height: 1 }), svg("rect", { class: "blind", x: faulty, width: blind, height: 1 }));
+}
+
+/** A degraded place's lines each look well, so no count shows it. This keeps those of the latest window. */
+function degradedPlaces() {
+  /** @type {{window?: number, places: PlaceAlert[]}} */
+  let held = { places: [] };
+  return {
+    async refresh(/** @type {number} */ window) {
+      if (window === held.window) return;
+      try {
+        /** @type {PlaceAlert[]} */
+        const places = (await get(`windows/${window}/places`)).places;
+        held = { window, places: places.filter((p) => p.trouble === "degraded") };
+      } catch (error) {
+        if (!refused(error, 404, 410, 503)) throw error;
+      }
+    },
+    /** Tags a place that is degraded, lies in one, or has some. */
+    mark(/** @type {Place} */ place) {
+      const found = held.places.filter((p) => levels.every((level) => !place[level] || level === "port" && !p.port || (p[level] || "-") === place[level]));
+      return found.length > 0 && tag(place.port ? "degraded" : `${count(found.length)} degraded`, "warn");
+    },
+  };
 }
 
 /**
@@ -60,12 +84,14 @@ export function networkView(context) {
   const graph = graphCard(), graphed = context.params.get("graph"), port = context.params.get("port") ?? "";
   const within = { region: context.params.get("region") ?? "", node: context.params.get("node") ?? "" };
   const depth = within.node ? 2 : within.region ? 1 : 0, level = levels[depth], head = h("div", { class: "stack" });
+  const degraded = degradedPlaces(), hours = context.params.get("hours") === "1" ? 1 : 24;
+  const otherSpan = Boolean(graphed) && h("p", {}, link("network", { ...within, port, graph: true, hours: hours > 1 ? 1 : 24 }, `Show the last ${hours > 1 ? "hour" : "day"}`));
   const list = pagedList(context, "network", 100, (/** @type {Area[]} */ items, page) => {
     draw(head, heading(context, /** @type {Glance} */ (page)));
     return table(items, {
       [`${["Region", "Node", "Port"][depth]}:main`]: (/** @type {Area} */ a) =>
-        [h("a", { href: level === "port" ? incidentsIn(a.place) : address("network", { ...a.place }) }, nameOf(a.place, level)),
-          h("div", { class: "narrow" }, quiet(plural(a.total_lines, "line")))],
+        [h("a", { href: level === "port" ? incidentsIn(a.place) : address("network", { ...a.place }) }, nameOf(a.place, level)), " ", degraded.mark(a.place),
+          h("div", { class: "narrow" }, quiet(plural(a.total_lines, "line") + (a.off_lines ? `, ${count(a.off_lines)} off` : "")))],
       "Share in trouble:wide": shares,
       "Faulty:number": (a) => cell(a.faulty_lines, "bad"),
       "Blind:number": (a) => cell(a.blind_lines, "blind"),
@@ -75,9 +101,10 @@ export function networkView(context) {
       ...(level !== "region" && { "Metrics:wide": (/** @type {Area} */ a) => a.place[level] !== "-" && link("network", { ...a.place, graph: true }, "graph") }),
     }, "There are none.");
   }, { frozen: true });
-  const refresh = () => {
-    graph.show(graphed ? { ...within, port } : undefined, 24);
+  const refresh = async (/** @type {Status} */ status) => {
+    graph.show(graphed ? { ...within, port } : undefined, hours);
+    await degraded.refresh(status.last_window);
     return list.refresh(within);
   };
-  return { title: "Network", element: h("div", { class: "network" }, head, graph.element, card("", list.element)), refresh };
+  return { title: "Network", element: h("div", { class: "network" }, head, graph.element, otherSpan, card("", list.element)), refresh };
 }

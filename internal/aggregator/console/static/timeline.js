@@ -33,7 +33,7 @@ export const windowFigures = (w, late) => [
   figure("Alerting", count(w.alert_count), late.undecided_lines > 0 ? lateNote(late) : `lines, at ${clock(w.end)}`),
   figure("Blind", count(w.blind_lines),
     link("window", { number: w.window, list: "blind" },
-      late.undecided_lines > 0 ? `${count(late.undecided_lines)} undecided` : `${count(w.degraded_lines)} degraded`),
+      late.undecided_lines > 0 ? `${count(late.undecided_lines)} undecided` : `${count(w.degraded_lines)} short of verdicts`),
     w.blind_lines > 0 && "blind"),
   ...(w.off_lines ? [figure("Off", count(w.off_lines), link("window", { number: w.window, list: "off" }, "without power"))] : []),
   figure(w.status === "published" ? "Published in" : "Deferred", latency(w.latency_ms), "after the close", w.status === "deferred" && "bad"),

@@ -58,17 +58,17 @@ export function windowView(context) {
     "Line:main": (l) => lineLink(l.line, { window: number }),
     "Was": (l) => stateTag(l.state),
     "e-value:number": (l) => l.e !== undefined && magnitude(l.e),
-  }, "No such line was alerting or blind in this window."));
+  }, "No such line was alerting or blind in this window, or off."));
   let alertingShare = 0, lateAlerts = 0;
   async function saveAlerts() {
     /** @type {(Alert & {state?: string})[]} */
     const alerts = (await readSet(number, alertingShare)).concat(await getAll(`${base}/lines`, { list: "late" }));
     await saveCSV(`alerts-${number}.csv`, alerts, { line: (a) => a.line, e: (a) => a.e, late: (a) => a.state === "late" });
   }
-  const saveBlind = async () => saveCSV(`blind-${number}.csv`, (await getLarge(`${base}/blind`)).lines, { line: (line) => line });
+  const saver = (/** @type {"blind" | "off"} */ list) => async () => saveCSV(`${list}-${number}.csv`, (await getLarge(`${base}/${list}`)).lines, { line: (line) => line });
   const narrow = filters(context, searchBox("Search the alerts and blind lines"),
-    select("list", { "": "Alerts and blind lines", alerts: "Alerts", late: "Late alerts", undecided: "Undecided lines", blind: "Blind lines", off: "Lines that are off" }),
-    button("Export alerts", saveAlerts), button("Export blind lines", saveBlind));
+    select("list", { "": "Alerts, blind and off lines", alerts: "Alerts", late: "Late alerts", undecided: "Undecided lines", blind: "Blind lines", off: "Lines that are off" }),
+    button("Export alerts", saveAlerts), button("Export blind lines", saver("blind")), button("Export off lines", saver("off")));
 
   /** @param {Status} status */
   async function refresh(status) {
