@@ -136,7 +136,16 @@ func (c *Collector) forgetFormerRelays(a *wire.Assignment, relayed []string) {
 			}
 		}
 	}
-	kafkaHost{c}.ForgetStates(lines)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, name := range lines {
+		if line, tested := c.lineTable.index[name]; tested {
+			c.detector.ForgetStates(line)
+			for _, loss := range c.detector.LossesOfStates(line) { // A crash before the next save must not bring them back.
+				c.stateLog.add(&loss)
+			}
+		}
+	}
 }
 
 // keepSeats saves them until ctx ends.
@@ -147,7 +156,12 @@ func (c *Collector) keepSeats(ctx context.Context) {
 			return
 		case seats := <-c.relays.unsaved:
 			text, _ := json.Marshal(seats) // This type always encodes.
-			if err := c.disk.write(seatsFile, text); err != nil {
+			// The old seats are what makes a restart forget a former relay's states, until the log of states does.
+			err := c.stateLog.keep()
+			if err == nil {
+				err = c.disk.write(seatsFile, text)
+			}
+			if err != nil {
 				c.logger.Warn("cannot save the collector's seats, so after a restart it needs an aggregator to find its relays", "error", err)
 			}
 		}

@@ -42,6 +42,7 @@ const (
 type reaper struct {
 	// untidied has the lines that this round has yet to look at.
 	untidied   []string
+	startedAt  second
 	identities map[labelled]*identities.Identity
 	evicted    atomic.Uint64
 	// example is a series that was evicted, if any has been since that was logged.
@@ -110,7 +111,7 @@ func (r *Relay) tidySome(now second) {
 
 func (r *Relay) tidyLocked(name string, now second) {
 	l := r.lines[name]
-	if l.streams != nil || !l.abandoned(now) {
+	if l.streams != nil || !l.abandoned(now, r.startedAt) {
 		r.tidy(l, now)
 		return
 	}
@@ -124,18 +125,19 @@ func (r *Relay) tidyLocked(name string, now second) {
 }
 
 // abandoned reports whether a stray's poller has left it. If that happened after the line had left the relay, its states now change elsewhere.
-func (l *line) abandoned(now second) bool {
-	last, polled, stopped := l.left, 0, 0
+// One from before the relay's start may have left, and its polls count as missed only since then.
+func (l *line) abandoned(now, startedAt second) bool {
+	last, polled, stopped, mayHaveLeft := l.left, 0, 0, l.left != 0
 	for _, s := range l.series {
-		last = max(last, s.heard)
+		last, mayHaveLeft = max(last, s.heard), mayHaveLeft || s.born < startedAt
 		if s.polled() {
 			polled++
 		}
-		if s.stopped(now) {
+		if s.polled() && s.overdueSince(max(s.heard, startedAt), now) {
 			stopped++
 		}
 	}
-	return now.since(last) > strayFor || l.left != 0 && polled > 0 && stopped == polled
+	return now.since(last) > strayFor || mayHaveLeft && polled > 0 && stopped == polled
 }
 
 // tidy drops a line's dead series.

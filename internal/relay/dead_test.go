@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
@@ -243,4 +244,30 @@ func BenchmarkTake(b *testing.B) {
 		r.journal.unwritten = r.journal.unwritten[:0]
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(poll)), "ns/sample")
+}
+
+// The journal does not say which strays were once the relay's.
+func TestALineThatLeavesAsItsRelayRestartsLeavesNoState(t *testing.T) {
+	for _, stillPolled := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			tw := newTwins(t, onChangeConfig, "L0", "L1")
+			poll := func(times int, lines ...string) {
+				for range times {
+					tw.write(samples("errors", 0, lines...))
+					time.Sleep(twinWindow)
+				}
+			}
+			tw.write(samples("link_up", 1, "L0"))
+			poll(2*pollBeats, "L0", "L1")
+			tw.tellRelay([]string{"L1"})
+			tw.stopRelay()
+			time.Sleep(time.Minute)
+			tw.startRelay()
+			time.Sleep(twinWindow / 2)
+			poll(pollBeats, map[bool]string{true: "L0", false: "L1"}[stillPolled])
+			if _, kept := heldBy(tw.relay)["L0 link_up"]; kept != stillPolled {
+				t.Errorf("still polled: %t, but kept: %t", stillPolled, kept)
+			}
+		})
+	}
 }

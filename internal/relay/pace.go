@@ -90,8 +90,10 @@ func (s *series) polled() bool { return s.beats == pollBeats }
 func (s *series) stopped(now second) bool { return s.polled() && s.overdue(now) }
 
 // overdue reports whether it has missed its last polls, if it is polled.
-func (s *series) overdue(now second) bool {
-	silence := now.since(s.heard)
+func (s *series) overdue(now second) bool { return s.overdueSince(s.heard, now) }
+
+func (s *series) overdueSince(heard, now second) bool {
+	silence := now.since(heard)
 	return silence > shortestStop && silence/stoppedPolls > time.Duration(s.step)
 }
 

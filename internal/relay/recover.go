@@ -37,7 +37,7 @@ func (r *Relay) openJournal() (*journal, error) {
 			r.dropFrames()
 		}
 	}
-	j.synced = r.place
+	j.synced, r.startedAt = r.place, secondOf(unixNow())
 	if err != nil {
 		return nil, err
 	}

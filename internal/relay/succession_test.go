@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -100,8 +101,12 @@ func (t *tale) rows(line string, window int) (rows string) {
 func (j *judge) restarted(config string) *judge {
 	var saved bytes.Buffer
 	must.Do(j.SaveLast(&saved))
+	return loaded(config, saved.Bytes())
+}
+
+func loaded(config string, saved []byte) *judge {
 	next := newJudge(config)
-	must.Do(next.Load(saved.Bytes()))
+	must.Do(next.Load(saved))
 	next.Open(time.Now().UnixNano()/int64(twinWindow), 0)
 	return next
 }
@@ -207,4 +212,27 @@ func TestARestartRepeatsNoFaultThatEndedUnderOtherLabels(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A crash loses what the last save lacks, and the relay's queue then gives the last minute again.
+func TestKnownIssueACrashBehindARelayRepeatsAFaultThatHadJustEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tw, got := newTwins(t, "version: 1", "L0"), ""
+		var saved bytes.Buffer
+		for window, status := range []int{1, 1, 1, 1, 1, 2, 2, 1, 1, 1, 1} {
+			if window == 4 {
+				must.Do(tw.member.Save(&saved))
+			}
+			if window == 9 {
+				tw.stopMember()
+				tw.member = loaded("version: 1", saved.Bytes())
+				tw.startMember()
+			}
+			tw.at(time.Second)
+			tw.write(fmt.Sprintf("ifOperStatus,line=L0 value=%d %d", status, time.Now().UnixNano()))
+			_, member := tw.close()
+			got += member
+		}
+		knownbug.Shows(t, strings.Contains(got[9:], "A"), "a line that was repaired in the eighth window reads %s", got)
+	})
 }

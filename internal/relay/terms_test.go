@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -94,4 +95,34 @@ func TestACollectorThatWasDownAsItsRelayLeftKeepsNoneOfItsStates(t *testing.T) {
 		s.write(fmt.Sprint("collector-", i), samples("link", 1, east...))
 	}
 	s.shows(0)
+}
+
+// A crash leaves the log of states as it is, beside the baselines of the last save.
+func TestACrashBringsBackNoStateOfARelayThatHasLeft(t *testing.T) {
+	s := newSite(t, 1, 1)
+	const name = "collector-0"
+	all := slices.Concat(east, west)
+	s.list("north east west")
+	s.polls("north", all)
+	s.write("north", samples("link", 1, east...))
+	s.shows(0)
+	s.stops[name]()
+	s.write("north", samples("link", 2, "east-1"))
+	must.Get(s.operator.SetRelays(t.Context(), []client.Relay{}))
+	s.startCollector(0)
+	s.polls(name, all)
+	s.shows(len(east))
+	s.write(name, samples("link", 1, "east-0"))
+	crashed := map[string][]byte{}
+	for _, file := range []string{"states", "baselines"} { // In this order, a save between the two loses nothing.
+		if text, err := os.ReadFile(filepath.Join(s.data(name), file)); err == nil {
+			crashed[file] = text
+		}
+	}
+	s.stops[name]()
+	for file, text := range crashed {
+		must.Do(os.WriteFile(filepath.Join(s.data(name), file), text, 0o600))
+	}
+	s.startCollector(0)
+	s.shows(len(east) - 1)
 }

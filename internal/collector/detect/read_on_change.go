@@ -102,6 +102,17 @@ type StateChange struct {
 	stream.Sample     // with the state's code
 }
 
+// LossesOfStates returns a change for each of a line's states that makes it unknown when it is restored.
+func (d *Detector) LossesOfStates(line int) (losses []StateChange) {
+	for _, r := range d.index[line].refs {
+		if m, o := d.bound(r); m.config.OnChange && o.Claimed && m.config.Measures != profile.Cause {
+			unknown := stream.Sample{Time: o.Source.Newest.Time, Value: math.NaN()}
+			losses = append(losses, StateChange{d.lines[line], m.name, d.ofLabels[m.name], o.Source.Labels(), true, m.revised, unknown})
+		}
+	}
+	return losses
+}
+
 // WatchStates has a function called for each sample of a state that is sent on change. It gets nil if the sample changed nothing.
 func (d *Detector) WatchStates(watch func(*StateChange)) { d.watchStates = watch }
 
