@@ -13,6 +13,6 @@ That happens only to a small write that has missed its window, from a sender who
 
 **Cost.** Such a poller sees errors, also while it sends a backlog, and a crash within the next sync loses those samples.
 
-**What is left.** A tester showed that this helps only one poller on an address, whose round trip is shorter than a sync (`tf-two-small-pollers-fall-behind`).
+**What was left,** and [is fixed](the-disk-puts-pollers-behind.md). A tester showed that this helps only one poller on an address, whose round trip is shorter than a sync (`tf-two-small-pollers-fall-behind`).
 Any overlap of writes resets the count, and a round trip passes for a pause. Two such pollers, or a distant one, still fall a minute behind.
 A relay still makes it wait, since any sample may be a change of state that nobody will repeat.

@@ -1,0 +1,40 @@
+# One rule for when a state has been replaced
+
+## The problem
+
+A state that is sent on change never stops. When another comes under other labels, it may be the same link after a rename, or a second link.
+To take a dead link for replaced hides a fault. Four patches of that guess in a row each bred another bug, and a tester's random feeds still had 8 of 167 lines with two links read healthy.
+
+The collector had three ways to say "replaced", and the relay a fourth. Each had other evidence, and lost it at other times: at a restart, at a change of config, or when a stopped series was dropped.
+Every wrong answer had one form. It was known when the old polls had ended, and forgotten that the new ones had begun before then.
+
+## The options
+
+| option | why not, or what it gave |
+| --- | --- |
+| Never replace a state that was last down | Each replaced modem, and each rename during a fault, would need an operator. |
+| Only the relay decides for its members | It speaks only when a member connects, and cannot tell states from polls as a member's config does. |
+| One period for each label, over the whole line | A poller that never has the label, or is renamed later, would block every proof. A rename that is undone looks like an overlap. |
+| Spells for each metric, and one function on them (chosen) | See below. |
+
+## The rule
+
+`stream.Evidence.Relate` has it. In each label in which two states differ, some polled metric has gone from the old value to the new, and none has had both at once. Nor has the new state spoken before the old one's last word.
+It has four answers, and not two. A finding stands when its proof is gone, and falls when the two turn out to have run side by side. While the polls are just changing, a contradiction blinds the line.
+
+The evidence is kept whole, or known not to be. A collector saves it, and notes up to when it has forgotten any. A relay journals when each series was sent, keeps the stopped series that matter, and sends all that to its members. They decide for themselves, and can overrule it.
+
+## What the random test found
+
+`TestNoChangeOfLabelsHidesADeadLinkOrOutlastsARepair` draws one or two links, renames that may be undone, edits, restarts and new members. The rule itself needed one change. Most failures were in what it was given, or in who was told that a link had worked:
+
+- A relay dropped a replaced state because another link had the same values, or dropped the first word of a backup.
+- A state that was read back as up had not been tested, so its link had never worked. If it failed in that window, it passed for an unused port for good.
+- A link whose first word under new labels was down read healthy for a window or two.
+- A series that came back after another had had its turn seemed to have run all along.
+
+## What is left
+
+A backup whose counters and first state both begin as the first link dies has the samples of a replaced modem, and is taken for one.
+A rename whose polls overlap proves nothing, so a fault that ends after it leaves its line blind or alerting until it is accepted.
+A line is still blind, and does not alert, if its second link's first word comes after the first has died. That is about 30% of the tester's lines with two links, since a rename with an overlap looks the same.
