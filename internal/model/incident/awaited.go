@@ -28,6 +28,8 @@ type answers struct {
 	// awaited are the lines that waited at their last alert, and saidAwaited has the last window in which each port's did.
 	awaited     lineset.Set
 	saidAwaited map[site]int64
+	// onlyBlind are those of them that have gone blind since. They count as such, but as no faults.
+	onlyBlind lineset.Bitmap
 }
 
 // together is how many windows apart the alerts of lines may begin that have failed in the same moment.
@@ -45,7 +47,7 @@ type AskCauses func(window int64, lines lineset.Set) map[uint32]wire.Cause
 // Each collector has its own poller, so a line may also be blind for a part of a poll, while some call it off and a few
 // say nothing. It waits for as long as it would be newly blind, and no longer.
 func (t *Tracker) awaitCauses() {
-	t.waiting, t.causes, t.causeless = nil, nil, nil
+	t.waiting, t.onlyBlind, t.causes, t.causeless = nil, nil, nil, nil
 	if t.askCauses == nil {
 		return
 	}
@@ -58,7 +60,9 @@ func (t *Tracker) awaitCauses() {
 	alerting := t.inquire(t.askOfAlerts, func(at int) uint64 { return h.clear.Word(at) &^ h.off.now(at) }, wire.CauseAwaited)
 	dark := t.inquire(t.askOfDark, h.lost(shortestDark, longestDark-shortestDark), wire.PowerLost, wire.CauseAwaited, unpolled)
 	t.awaited = alerting.waitingAlerts().Union(t.weakAndWaiting()).Union(t.stillAwaited())
-	t.causes, t.waiting = alerting.said, t.awaited.Union(dark.waitingDark()).Union(t.besideUnpolled()).Bitmap()
+	gone := t.awaited.In(func(at int) uint64 { return h.gone(at) &^ h.clear.Word(at) })
+	t.causes, t.onlyBlind = alerting.said, gone.Bitmap()
+	t.waiting = t.awaited.Without(gone).Union(dark.waitingDark()).Union(t.besideUnpolled()).Bitmap()
 	if !alerting.known {
 		t.causeless = alerting.lines
 	}
@@ -83,10 +87,10 @@ func (t *Tracker) askOfAlerts(window int64, lines lineset.Set) map[uint32]wire.C
 }
 
 // stillAwaited returns the lines that waited at their last alert, and have none now: their reports are late, or the cluster is
-// out, or they are back. Their earlier alerts count for nothing meanwhile. Those that have gone blind are asked about as such.
+// out, or they are back. Their earlier alerts count for nothing meanwhile.
 func (t *Tracker) stillAwaited() lineset.Set {
 	h := &t.history
-	return t.awaited.In(func(at int) uint64 { return h.alerted(at) &^ (h.clear.Word(at) | h.alerts.word(at, 0) | h.gone(at)) })
+	return t.awaited.In(func(at int) uint64 { return h.alerted(at) &^ (h.clear.Word(at) | h.alerts.word(at, 0)) })
 }
 
 // recallAwaited finds the lines that waited under the last leader, and have not alerted since.

@@ -34,6 +34,9 @@ func (s side) covers(at int) uint64 {
 
 func (s side) has(at int) uint64 {
 	waits := s.waiting.Word(at) &^ s.heldBack.lines.Word(at) // Those have had their wait.
+	if s.kind == Fault {
+		waits |= s.onlyBlind.Word(at)
+	}
 	return s.free(at) & s.covers(at) &^ (s.history.off.now(at) | waits | s.spared.Word(at))
 }
 
