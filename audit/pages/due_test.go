@@ -29,8 +29,10 @@ type debt struct {
 	joined int
 	// unmeasured says that it has had no verdict since it was put back.
 	unmeasured bool
-	wellFor    int
-	returns    int
+	// lastSeenOff says that it was off in the last window that the cluster did not miss, and has not alerted since.
+	lastSeenOff bool
+	wellFor     int
+	returns     int
 	// taken says that an acknowledgement covers its present trouble.
 	taken bool
 	// likeGasp says that it began to alert as its port lost power, and that such lines are few enough to have lost their gasps.
@@ -73,6 +75,9 @@ func (j *judge) followDebts() {
 	for n, s := range m.lines {
 		d, was := &j.debts[n], before.lines[n]
 		d.followTrouble(j.now, s, was)
+		if m.delivery != missed || s.condition.alerts() {
+			d.lastSeenOff = s.condition == off
+		}
 		if d.onset == j.now && s.condition == faulty {
 			if _, counted := likeGasps[s.at]; !counted {
 				alerting, goneOff := j.cutsOf(s.at)
@@ -137,7 +142,7 @@ func (d *debt) followTrouble(now int, s, was sight) {
 		if s.condition == blind {
 			d.delay(now + s.spared + blindAfter)
 		}
-		if s.condition == blind && was.condition == off {
+		if s.condition == blind && (was.condition == off || d.lastSeenOff) {
 			d.delay(now + s.spared + young + blindAfter + leavesAfter) // Its modem may be starting.
 		}
 	}

@@ -10,4 +10,6 @@
 
 **Fix.** A blind line leaves its power cut once it has had a verdict since it was off, or has not been off for 5 minutes. `TestLinesThatWereOffLongAgoAreNoLostGasps` had relied on the bug, and now has undecided lines. Another helper accepted that.
 
+The judge also demanded a prompt page for lines that were well only in a window that the cluster missed. The log cannot show that, so it no longer does. Another helper checked that change too.
+
 **Test.** `TestAPowerCutExplainsOnlyWhatFitsItWheneverTheAlertsCome`.
