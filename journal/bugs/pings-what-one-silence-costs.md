@@ -18,11 +18,20 @@ These are in simulated time, with no stated limit.
 | Windows that read healthy, of 20 lines that are down for 6 s in 20 | 10 to 14 | 4 to 6 |
 | Median seconds to their alert | 250 | 200 |
 | Of 24 lines with an outage in their first measurement, those whose next outage of 50 s alerts | 9 | 24 |
-| Median minutes to find 15% loss after an outage, on two seeds | 5.3, 4.7 | 4.5, 4.3 |
+| Median minutes to find 15% loss after an outage, on two seeds | 5.3, 4.7 | 4.2, 4.3 |
 | False alerts on random modems that count, beside framers, of 335,994 healthy verdicts | 615 | 397 |
 | Those verdicts that were blind | 71,425 | 74,660 |
 
 The last two rows are the seeds 7200 to 7271 of `countingLines`, for 50 minutes, with 3 to 21 members. Six of those seeds were used to trace the cause.
+
+On the scoreboard's unused seed 88123, `probe-loss`, `probe-flaps` and `probe-long-period` had no false incident and no unfound fault, before or after. Their delays moved by under a second. For a million lines, together:
+
+| liars | false lines before | after | blind lines before | after |
+| --- | --- | --- | --- | --- |
+| None | 0.019 | 0.021 | 30 | 44 |
+| Frame | 0.088 | 0.093 | 606 | 665 |
+
+The other rows, and hiders, were not run.
 
 ## What failed
 

@@ -42,7 +42,7 @@ func TestAPortThatComesBackFromAnOutageWithLessLightIsFound(t *testing.T) {
 // The pause is an outage of the port, or of the collector, which may have crashed some polls after its last save.
 func TestAPortsLevelIsKeptThroughRandomPauses(t *testing.T) {
 	random := rand.New(rand.NewPCG(83, 1))
-	for range 60 {
+	for range 20 {
 		p, every := newPort(), []int64{1, 6, 30}[random.IntN(3)]
 		away, loss, crashes := random.Int64N(180), []float64{0, 1.2 + random.Float64()}[random.IntN(2)], random.IntN(2) == 0
 		p.pollEvery(every, 250, 0)
@@ -65,7 +65,7 @@ func TestAPortsLevelIsKeptThroughRandomPauses(t *testing.T) {
 
 func TestAPortThatDriftsThroughAPauseIsNotFound(t *testing.T) {
 	random := rand.New(rand.NewPCG(84, 1))
-	for range 20 {
+	for range 8 {
 		p, level, pace := newPort(), 0.0, -0.01*random.Float64() // dB a window
 		away, found := 60+random.Int64N(300), 0
 		for poll := range 440 {

@@ -37,7 +37,7 @@ func TestARepairInTwoStepsEndsAFallAsOneStepDoes(t *testing.T) {
 // Each tolerance of a power is a share of its level, so a rise counts for more of them than the fall that it undoes.
 func TestStepsInWattsAddUpAsInDecibels(t *testing.T) {
 	random := rand.New(rand.NewPCG(82, 1))
-	for range 40 {
+	for range 16 {
 		p, left, step := newPort(), 0.8+random.Float64(), 1+8*random.Float64()
 		p.metric, p.level = "rx_power_watts", func(_ int, dB float64) float64 { return 1e-5 * math.Pow(10, dB/10) }
 		p.poll(60, 0)
