@@ -12,7 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 from pager import Pager
-from pages import Ack, Place, Record, Span, within
+from pages import Ack, PagesJudge, Place, Record, Span, within
 from rig import Client, Cluster, each, main, spawn, until
 
 PORTS, PORT_LINES = 32, 16
@@ -230,7 +230,10 @@ def run(_: bool) -> bool:
         story.repair(())
         until("every repair to show", lambda: not c.ask("incidents?state=open")["items"], 900, pause=2)
         time.sleep(75)
-        return record.judge(c.ask("incidents?state=live&limit=1000")["items"])
+        record.save(c.dir, c.ask("incidents?state=live&limit=1000")["items"])
+        record.tell()
+        (findings := PagesJudge(c.dir)).judge()
+        return findings.report(c.dir)
 
 
 if __name__ == "__main__":

@@ -1,12 +1,15 @@
 """Judges a pager's messages by what happened to the lines, and by what people did. It shares no rule with the tracker."""
 from __future__ import annotations
 
+import json
 import math
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
+from pathlib import Path
 from typing import Any
 
+from findings import Findings
 from pager import Message
 
 Place = tuple[str, ...]
@@ -14,6 +17,9 @@ Place = tuple[str, ...]
 PATIENCE = 30
 # While these last, no page is owed.
 EXCUSES = "outage", "manager", "restore", "collectors"
+# Each rule, by the words that begin its verdicts.
+RULES = {"missed": "W1 a port that is down pages", "acknowledged": "W2 an acknowledged page stops", "never ends": "W3 every alert ends",
+         "rings after": "W4 no page rings after its end", "needless": "W5 no page lacks an outage", "its lines": "W6 a page's lines are in its place"}
 
 
 def within(place: Place, wider: Place) -> bool:
@@ -56,6 +62,23 @@ class Record:
         self.acks: list[Ack] = []
         self.places: list[tuple[float, list[Place]]] = []  # each port's, from some time on
         self.log: list[tuple[float, str]] = []
+        self.ended = math.inf
+        self.live: list[dict[str, Any]] = []  # the incidents that had not ended by then
+
+    def save(self, folder: Path, live: list[dict[str, Any]]) -> None:
+        self.ended, self.live, self.messages = time.time(), live, list(self.messages)
+        (folder / "pages.json").write_text(json.dumps(vars(self), default=asdict))
+
+    @staticmethod
+    def load(folder: Path) -> Record:
+        saved = json.loads((folder / "pages.json").read_text())
+        record = Record([Message(**m) for m in saved["messages"]], saved["window"])
+        record.began, record.ended, record.live, record.log = saved["began"], saved["ended"], saved["live"], [(at, text) for at, text in saved["log"]]
+        record.outages, record.silences, record.faults, record.restores = (
+            [Span(**span | {"place": tuple(span["place"])}) for span in saved[name]] for name in ("outages", "silences", "faults", "restores"))
+        record.acks = [Ack(ack["at"], ack["page"], tuple(ack["place"])) for ack in saved["acks"]]
+        record.places = [(at, [tuple(place) for place in places]) for at, places in saved["places"]]
+        return record
 
     def say(self, *words: object) -> None:
         self.log.append((time.time(), " ".join(map(str, words))))
@@ -96,14 +119,14 @@ class Record:
                 yield at, f"BROKEN missed: {outage.what} of {sorted(names)} since {outage.begin - self.began:.0f}"
                 return
 
-    def unended(self, live: list[dict[str, Any]]) -> Iterator[tuple[float, str]]:
-        now = time.time()
+    def unended(self) -> Iterator[tuple[float, str]]:
+        now = self.ended
         for ack in self.acks:
             for at in range(int(ack.at + 1.5 * PATIENCE), int(now)):
                 if self.calm(at, 1.5 * PATIENCE) and any(page.key == ack.page for page in self.firing(at)):
                     yield at, f"BROKEN acknowledged, but fires: {ack.page}"
                     break
-        recovering = {None if i["kind"] == "outage" else str(i["id"]) for i in live if i["state"] == "recovering"}
+        recovering = {None if i["kind"] == "outage" else str(i["id"]) for i in self.live if i["state"] == "recovering"}
         for alert in self.firing(now) + self.firing(now, "warning"):
             if alert.fields.get("incident") not in recovering:
                 yield now, f"BROKEN never ends: {alert.key}"
@@ -128,11 +151,28 @@ class Record:
         return any(within(name, scope(page)) and not any(s.sure < at < s.end - 3 * self.window and within(name, s.place) for s in kept)
                    for at in moments if outage.begin < at < outage.end for name in names)
 
-    def judge(self, live: list[dict[str, Any]]) -> bool:
-        """Prints the story with its verdicts, and returns whether a promise was broken. live has the incidents that have not ended."""
-        verdicts = [v for outage in self.outages for v in self.missed(outage)] + [*self.unended(live), *self.needless()]
+    def verdicts(self) -> list[tuple[float, str]]:
+        return [v for outage in self.outages for v in self.missed(outage)] + [*self.unended(), *self.needless()]
+
+    def tell(self) -> None:
+        """Prints the story with its verdicts."""
         pages = [(m.at, f"    {'RING' if m.firing else 'over'} {m.key}: {m.fields['summary'][:90]}")
                  for m in self.messages if m.fields["severity"] == "critical"]
-        for at, text in sorted(self.log + pages + verdicts):
+        for at, text in sorted(self.log + pages + self.verdicts()):
             print(f"{at - self.began:6.1f} {text}")
-        return any(text.startswith("BROKEN") for _, text in verdicts)
+
+
+class PagesJudge(Findings):
+    def __init__(self, folder: Path) -> None:
+        super().__init__()
+        self.record = Record.load(folder)
+
+    def judge(self) -> None:
+        r = self.record
+        pages = len({m.key for m in r.messages if m.fields["severity"] == "critical" and "incident" in m.fields})
+        cases = {"missed": sum(o.end - o.begin > PATIENCE for o in r.outages), "acknowledged": len(r.acks), "never ends": len({m.key for m in r.messages})}
+        verdicts = r.verdicts()
+        for words, rule in RULES.items():
+            broken = [f"{at - r.began:.0f} s: {text}" for at, text in verdicts if text.startswith("BROKEN " + words)]
+            for text in broken + [""] * (cases.get(words, pages) - len(broken)):
+                self.expect(not text, rule, text)

@@ -5,6 +5,9 @@ import re
 
 # The first pattern that matches the start of a rule's name gives its promise.
 PROMISES = {
+    "Recovery: outages, damage, restores, vouches, full disks and changes of voters": r"V",
+    "Probing: times, rates and addresses": r"Q",
+    "Paging: what a receiver gets": r"W",
     "Guarantee 1: decided once": r"B1|A4 (digest|chain|late|verify)|C2 the lists",
     "Guarantee 2: durable and in order": r"B2|A3 no 404|C17|O3 O9",
     "Guarantee 3: few false alerts": r"B3|B8 a set|B8 D1 G2 a healthy fed|B5 B8|D2|E7",

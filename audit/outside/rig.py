@@ -122,7 +122,7 @@ class Client:
                 return Answer(-1, repr(error), began, time.time())
         try:
             conn.sock.settimeout(timeout)
-            conn.request(method or ("GET" if body is None else "POST"), "/v1/" + path,
+            conn.request(method or ("GET" if body is None else "POST"), path if path.startswith("/") else "/v1/" + path,
                          None if body is None else json.dumps(body).encode(),
                          self.headers | ({"Idempotency-Key": key} if key else {}))
             response = conn.getresponse()

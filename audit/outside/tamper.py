@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Shows that the rules on annexes, failures and large edits can fail: tamper.py OUT...
+"""Shows that the rules on annexes, failures, large edits, recoveries, pings and pages can fail: tamper.py OUT...
 
 For each rule, it spoils what clients got in the first of those records that has a case of it. Exits 1 unless every rule notices.
 """
@@ -11,6 +11,7 @@ import re
 import sys
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -19,6 +20,10 @@ from check import Checker
 from clock_jumps import DEAD, JumpsJudge
 from findings import Findings
 from large_edits import REFUSED, STEADY, EditsJudge
+from pager import Message
+from pages import PagesJudge
+from pinged import DISPLACED, MOVING, UNPLUGGED, PingsJudge
+from recoveries import RecoveriesJudge
 from relayed_states import StatesJudge
 from story import Json, Judge
 
@@ -44,6 +49,39 @@ def in_events(kind: str, **fields: Callable[[Json], Any]) -> Callable[[Judge], N
         for event in j.events[kind] if "code" in fields else j.answered(kind):
             event.update({field: change(event) for field, change in fields.items()})
     return spoil
+
+
+def in_notes(kind: str, **fields: Callable[[Json], Any]) -> Callable[[Judge], None]:
+    def spoil(j: Judge) -> None:
+        for event in j.events[kind]:
+            event.update({field: change(event) for field, change in fields.items()})
+    return spoil
+
+
+def in_pages(change: Callable[[Message], list[Message]]) -> Callable[[PagesJudge], None]:
+    def spoil(j: PagesJudge) -> None:
+        j.record.messages = sorted((new for m in j.record.messages for new in change(m)), key=lambda m: m.at)
+    return spoil
+
+
+def alerts_too(line: str) -> Callable[[Judge], None]:
+    return in_events("read", lines=lambda e: [*(e["lines"] or []), line])
+
+
+def reads_healthy(line: str) -> Callable[[Judge], None]:
+    return in_events("read", lines=lambda e: [other for other in e["lines"] or [] if other != line])
+
+
+def read_again(code: int, seconds: float) -> Callable[[Judge], None]:
+    """Adds another answer, so much later, to each that gave a window."""
+    def spoil(j: Judge) -> None:
+        j.events["read"] += [r | {"code": code, "began": r["ended"] + seconds, "ended": r["ended"] + seconds} for r in j.answered("read")]
+    return spoil
+
+
+def read_at_the_close(j: Judge) -> None:
+    for r in j.answered("read"):
+        r["ended"] = j.close(r["window"])
 
 
 def off_is_blind(c: Checker) -> None:
@@ -86,7 +124,8 @@ def place(trouble: str) -> Json:
 
 NO_INCIDENTS = in_answers(r"incidents\?limit", items=lambda _: [])
 NO_LINES = in_events("read", lines=lambda _: [])
-STORIES: dict[str, type[Judge]] = {"E": EditsJudge, "R[4-8]": StatesJudge, "T[3-6]": JumpsJudge}
+STORIES: dict[str, type[Judge] | type[PagesJudge]] = {
+    "E": EditsJudge, "R[4-8]": StatesJudge, "T[3-6]": JumpsJudge, "V": RecoveriesJudge, "Q": PingsJudge, "W": PagesJudge}
 TAMPERS: dict[str, Callable[[Any], None]] = {
     "N1 a record and its set count": in_windows("/set", off_lines=lambda count: count + 1),
     "N1 annex digest": in_windows("/off", lines=lambda lines: lines[::-1]),
@@ -142,6 +181,48 @@ TAMPERS: dict[str, Callable[[Any], None]] = {
     "T5 alerts go on": NO_LINES,
     "T6 the cluster follows": in_events("status", time=lambda e: e["time"] + 10),
     "T6 alerts go on": NO_LINES,
+    "V1": reads_healthy("L17"),
+    "V2": alerts_too("L0"),
+    "V3": in_events("write", code=lambda _: 200),
+    "V4": in_events("count", count=lambda e: max(0, e["count"] - 2)),
+    "V5": in_events("write", code=lambda e: 503 if e["count"] % 10 == 0 else e["code"]),
+    "V6": in_events("number", number=lambda e: e["number"] % 20),
+    "V7": read_again(410, 1000),
+    "V8": in_events("read", code=lambda e: 404 if e["code"] == 410 else e["code"]),
+    "V9": in_notes("restore", retention=lambda _: 1000),
+    "V10": in_events("incidents", dark=lambda e: [int(e["t"])]),
+    "V11": read_at_the_close,
+    "V12": in_events("read", status=lambda _: "published"),
+    "V13": read_at_the_close,
+    "V14": in_events("write", code=lambda _: 200),
+    "V15": in_notes("full", old=lambda _: [503]),
+    "V16": read_again(500, 1),
+    "V17": read_again(404, 1),
+    "V18": in_notes("reread", left=lambda _: 1),
+    "V19": in_notes("resumed", t=lambda e: e["t"] + 90),
+    "V20": in_notes("alone", latest=lambda _: 200),
+    "V21": in_notes("alone", ready=lambda _: 200),
+    "V22": in_notes("renewed", after=lambda _: [200]),
+    "V23": in_notes("members", listed=lambda e: e["listed"][1:]),
+    "V24": in_events("removed", code=lambda _: 200),
+    "V25": in_events("read", latency_ms=lambda _: 4000),
+    "Q1": reads_healthy("L3"),
+    "Q2": in_events("read", lines=lambda e: e["lines"] if e["part"] == "/blind" else []),
+    "Q3": alerts_too("L3"),
+    "Q4": reads_healthy("L24"),
+    "Q5": in_events("read", places=lambda _: []),
+    "Q6": in_notes("pings", counts=lambda e: {line: count + int(6 * e["t"]) for line, count in e["counts"].items()}),
+    "Q7": in_notes("pings", counts=lambda e: {line: count + int(2 * e["t"]) for line, count in e["counts"].items()}),
+    "Q8": reads_healthy(UNPLUGGED),
+    "Q9": alerts_too(MOVING[0]),
+    "Q10": alerts_too("L2"),
+    "Q11": reads_healthy(DISPLACED),
+    "W1": in_pages(lambda _: []),
+    "W2": in_pages(lambda m: [m] * m.firing),
+    "W3": in_pages(lambda m: [m] * m.firing),
+    "W4": in_pages(lambda m: [m] + [replace(m, at=m.at + 1, firing=True)] * (not m.firing)),
+    "W5": in_pages(lambda m: [replace(m, fields=m.fields | {"scope": "port r9/n9/p9"})]),
+    "W6": in_pages(lambda m: [replace(m, fields=m.fields | {"where": "r9/n9/p9 (16 of 16)"})]),
 }
 
 
