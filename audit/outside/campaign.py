@@ -59,7 +59,7 @@ RUNS = [
     Run("storm", "./storm.py --seed {seed}", 4),
     Run("simulated", SIMULATE % "--hours 2 --with households,ports,mergers,regions,sites,edits", 4),
     Run("simulated-places", SIMULATE % "--hours 4 --with households,ports", 2),
-    Run("recoveries", "./recoveries.py {out} --seed {seed} --acts outage corrupt restore isolate renew replace"),
+    Run("recoveries", "./recoveries.py {out} --seed {seed} --acts outage corrupt rot restore isolate renew replace"),
     Run("recoveries-of-five", "./recoveries.py {out} --seed {seed} --voters 5 --acts relapse vouch stop_safely fill power restore"),
     Run("pinged", "./pinged.py {out} --seed {seed}"),
 ]

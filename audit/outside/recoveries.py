@@ -22,7 +22,7 @@ from rig import PORT, Client, Cluster, HarnessError, Node, each, main, sh, sleep
 from story import Json, Judge, Story, tell
 
 LINES, PER_LINE = 60, 3
-ACTS = ("outage", "relapse", "corrupt", "restore", "vouch", "stop_safely", "isolate", "fill", "renew", "replace", "power")
+ACTS = ("outage", "relapse", "corrupt", "rot", "restore", "vouch", "stop_safely", "isolate", "fill", "renew", "replace", "power")
 DARK = {f"L{n}" for n in range(20, 30)}  # A node that stays down, so that an incident is always open.
 RESUMING = 45  # Seconds in which a cluster must be back, once it has what it needs.
 VOUCHING = 40  # Seconds that a bare majority must have run.
@@ -178,27 +178,42 @@ class Recoveries(Story):
         self.note("power", began=began)
         self.resumes("a power cut", c.voters)
 
+    def flush(self, i: int) -> None:
+        """A restart moves a store's log into a table."""
+        self.c.kill(i)
+        self.c.start(i)
+        self.c.await_voters()
+        time.sleep(2)
+
+    def spoil(self, i: int, pattern: str) -> None:
+        files = [file for file in sorted((self.c.home(i) / "data/store").glob(pattern)) if file.stat().st_size > 32]
+        with open(file := self.pick.choices(files, [file.stat().st_size for file in files])[0], "r+b") as handle:
+            handle.seek(at := self.pick.randrange(file.stat().st_size - 16))
+            before = handle.read(16)
+            handle.seek(at)
+            handle.write(bytes(byte ^ 0x55 for byte in before))
+        self.note("spoilt", node=i, file=file.name, at=at)
+
     def corrupt(self) -> None:
-        """Spoils a few bytes of a minority's stores. Each voter checks its tables a minute after its start."""
-        c, spoilt = self.c, {}
-        for i in self.some(self.pick.randint(1, len(c.voters) // 2)):
-            c.kill(i)
-            c.start(i)  # That moves its log into a table.
-            c.await_voters()
-            time.sleep(2)
-            c.kill(i)
-            store = c.home(i) / "data/store"
-            file = self.pick.choice(sorted(f for f in store.glob(self.pick.choice(["*.sst", "*.sst", "*.log", "MANIFEST-*"])) if f.stat().st_size > 32))
-            with open(file, "r+b") as handle:
-                handle.seek(at := self.pick.randrange(file.stat().st_size - 16))
-                before = handle.read(16)
-                handle.seek(at)
-                handle.write(bytes(byte ^ 0x55 for byte in before))
-            spoilt[i] = f"{file.name} at {at}"
-            c.start(i)
-            self.reread(i)
-            self.resumes("corruption", c.voters)
-        self.note("corrupt", spoilt=spoilt)
+        """Spoils a few bytes of any file of a stopped voter's store."""
+        (i,) = self.some(1)
+        self.flush(i)
+        self.c.kill(i)
+        self.spoil(i, self.pick.choice(["*.sst", "*.log", "MANIFEST-*"]))
+        self.c.start(i)
+        self.reread(i)
+        self.resumes("corruption", self.c.voters)
+
+    def rot(self) -> None:
+        """Spoils a table on all voters but one, while they run. Each checks its tables a minute after its start."""
+        nodes = self.some(len(self.c.voters) - 1)
+        for i in nodes:
+            self.flush(i)
+        for i in nodes:
+            self.spoil(i, "*.sst")
+        time.sleep(65)
+        each(self.reread, self.c.voters)
+        self.resumes("corruption of most voters", self.c.voters)
 
     def reread(self, node: int) -> None:
         client, began, window, last = Client(self.c, "reader"), time.time(), self.first, self.c.now_window() - 2
