@@ -209,6 +209,8 @@ class Changes:
             if how in ("wipe", "rollback"):
                 c.replace_disk(i, self.copies.pop(i, None) if how == "rollback" else None)
             steps[how][1](i)
+        if how in ("wipe", "rollback"):  # The next trouble must not take a second disk before this one has caught up.
+            c.await_voters()
         c.say("healed")
 
     def change(self) -> None:
