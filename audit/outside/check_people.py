@@ -146,6 +146,8 @@ class PeopleChecker(Record):
             due |= {("QuorvetCannotPublish" if i["kind"] == "outage" else str(i["id"]), "critical")
                     for i in live if i["severity"] == "critical" and "acknowledged" not in i}
             firing = {(a.get("incident", a["alertname"]), a["severity"]) for a in json.loads(self.text[e["alerts"]])}
+            if any(f["how"] == "full" and f["t"] < e["t"] for f in self.faults):  # The rig's disks are too small for that warning to end.
+                firing = {alert for alert in firing if alert[0] != "QuorvetDiskFilling"}
             excused = work.excused(e["t"], self.body(e)["items"], {incident for incident, _ in firing})
             due = {alert for alert in due if alert[0] not in excused}
             if any(0 < e["t"] - restore < 40 * self.o["window"] + self.o["lag"] for _, restore in self.restores):
