@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Builds this tree, makes every kind of run side by side, and prints each promise with its cases. Exits 1 if one is broken, and 2 if a run failed.
 
-With 28 cores, all runs start at once. With fewer they take turns. It keeps the folders of those that did not pass.
+With 31 cores, all runs start at once. With fewer they take turns. It keeps the folders of those that did not pass.
 """
 from __future__ import annotations
 
