@@ -116,7 +116,7 @@ class AnnexChecker(PeopleChecker):
         if kind == "probed":
             return self.world.loss or any(self.world.down(kind, line, v) for v in range(w - math.ceil(150 / self.o["window"]), w + 1))
         fall = self.world.port_fall(kind, line)
-        repaired = w >= fall.stop + SETTLING and self.told(honest, line, range(w - SETTLING, w + 1))
+        repaired = w >= fall.stop + SETTLING and self.told(honest, line, range(w - SETTLING, w + 1)) and not self.relay_failed(line, w, SETTLING)
         return bool(fall) and w >= fall.start and not repaired
 
     def check_places(self) -> None:

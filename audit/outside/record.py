@@ -96,6 +96,10 @@ class Record(Findings):
         """Whether each of some collectors reported on a line, or was fed it, in each of some windows."""
         return all(line in self.said.get((name, w), ()) for name in names for w in windows)
 
+    def relay_failed(self, line: str, window: int, windows: int) -> bool:
+        """Whether a line's relay failed in some windows up to one. A write that it confirmed then had not reached the members."""
+        return any(set(f["nodes"]) & self.committee[line]["relays"].keys() for f in self.near(window, windows * self.o["window"], 0))
+
     def undone(self, done: float, by: float = float("inf")) -> bool:
         """Whether a restore before some time undid what was done at another."""
         return any(backup < done < restore < by for backup, restore in self.restores)
