@@ -24,11 +24,15 @@ A first version of the pause that sets earlier households apart looked at every 
 
 | | before | after |
 | --- | --- | --- |
+| Pages for a node's power cut that is polled in 3, 6, 12 or 30 pieces | 16 of 1,600 | 0 of 4,000, on the seeds that guided the fix |
 | A window with 100,000 of 2 million lines off, three runs each in turn on an idle machine | 6.8 to 7.9 ms | 7.9 to 8.9 ms |
 | With none off | 2.4 to 2.7 ms | 2.3 to 3.8 ms |
 | With a power cut | 16 to 19 ms | 16 to 20 ms |
 
 The later build of those timings also has that day's other changes to the tracker.
+
+The judge played about 6,000 seeds to four builds along the way. Four of the stories that failed had a power cut. One was a new bug of this change, two were older bugs, and one was the judge's.
+All four are mended, and are in `TestAPowerCutExplainsOnlyWhatFitsItWheneverTheAlertsCome`.
 
 ## A carrier's day
 

@@ -16,6 +16,7 @@ func TestAPowerCutExplainsOnlyWhatFitsItWheneverTheAlertsCome(t *testing.T) {
 		"power n0/p2 0 3; wait 1; dark n0",
 		"hold 30; cut n0/p0/12; wait 1; power n0/p0 0 3; wait 1; dark n0/p0",
 		"power n2/p2 0 0; wait 1; outage 1 3; repair n2/p2; wait 1; dark n0-2",
+		"cut n0/p0/0-7; wait 1; power n0/p1 0 0; cut n0/p0-2/0-7; dark n0/p0/0-7",
 		"late 12; power n0 3 0",
 		"power n0/p0 0 0; wait 4; repair n0/p0; wait 1; dark n0/p0",
 	} {

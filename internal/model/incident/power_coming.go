@@ -55,12 +55,12 @@ func (t *Tracker) awaitPowerCuts() {
 	t.waiting = lineset.Select(t.topology.Len(), t.waiting.Word).Union(held).Bitmap()
 }
 
-// youngWarnings returns the lines that alert in the warnings of ports and nodes, and could yet be part of a page.
+// youngWarnings returns the lines that have just alerted in the warnings of ports and nodes, and could yet be part of a page.
 func (t *Tracker) youngWarnings() lineset.Set {
 	var parts []part
 	for _, c := range t.cases {
 		if c.Kind == Fault && c.Severity != Critical && !c.Scattered && c.site.tier > tierLine {
-			parts = append(parts, c.parts(t.window-young, t.history.failing)...)
+			parts = append(parts, c.parts(t.window-young, t.history.alerted)...)
 		}
 	}
 	return linesOfParts(parts)
