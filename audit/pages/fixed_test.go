@@ -38,6 +38,9 @@ func TestStoriesThatOnceFailedPass(t *testing.T) {
 		"cut n0/p0-1; dark n0/p2; silence n0/p1 12",
 		"schools; cut n1/p0/8-15; wait 1; dark n1/p0/8-15; wait 64; cut n1/p0/24-27",
 		"splitters; cut n0/p0/16-31; wait 11; cut n0/p0/0-7; wait 22; cut n0/p0",
+		"cut n0/p0/10-13; cut n0/p1/4-15; wait 1; dark n0/p1; silence n0/p0-1/10-13 12",
+		"outage 10 3; cut n2/p2/0-7; wait 35; cut n2/p0/16-21; outage 1 0",
+		"outage 12 3; cut n0/p2/0-3; wait 8; cut n0/p2/4-7; wait 10; failover; wait 17; cut n0/p0/16-23",
 	} {
 		t.Run(text, func(t *testing.T) {
 			t.Parallel()

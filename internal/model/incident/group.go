@@ -80,7 +80,7 @@ type grouping struct {
 	persistence
 	// sure gives the lines that would open an incident by themselves.
 	sure lineset.Mask
-	// leftover says that the lines are all of one incident, which is being taken apart.
+	// leftover says that the lines have had incidents, and are being grouped again.
 	leftover bool
 	// background is the share of all lines that are loose, but in no port that is. unruled leaves out those in rules' pages.
 	background, unruled float64

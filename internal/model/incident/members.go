@@ -39,6 +39,7 @@ type pending struct {
 	before    map[int64]lineset.Set // the cohorts that changed, as they were
 	heirs     lineset.Set           // the lines that are no news to it, such as those that it has taken back under new ids
 	lent      []part                // the lines of rules' pages that count for it (lent.go)
+	redated   []int64               // the onsets that have proved to be too late (onsets.go)
 	events    []EventType
 }
 
@@ -146,7 +147,7 @@ func (c *tracked) difference() (change Change) {
 		var now lineset.Set
 		if len(cohorts) > 0 && cohorts[0].Onset == onset {
 			now = cohorts[0].Lines
-		} else if c.gathers() {
+		} else if c.gathers() || slices.Contains(c.redated, onset) {
 			change.Forget = append(change.Forget, onset)
 		}
 		if joined := now.Without(c.before[onset]); len(joined) > 0 {

@@ -11,11 +11,25 @@ func (t *Tracker) mayBeBackdated(c *tracked) bool {
 	return c.Kind == Fault && small && !c.Scattered && c.site.tier > tierLine
 }
 
-// redate gives some lines of an incident the onsets that they come with.
+// redate gives some lines of an incident the earlier onsets that they come with.
+//
+// The log gives a line the latest onset that it has stored for it, and can forget only a whole cohort.
+// So if they are stored, the rest of their cohort goes back by one window.
 func (t *Tracker) redate(was part, dated ...part) {
+	c := was.from
+	before, edited := c.before[was.Onset]
 	t.move(nil, was)
+	if stored := !edited || was.Lines.CountIn(before.Word) > 0; stored {
+		for _, rest := range c.parts(was.Onset-1, all) {
+			if rest.Onset == was.Onset {
+				t.move(nil, rest)
+				t.move(c, part{nil, Cohort{rest.Onset - 1, rest.Lines}})
+			}
+		}
+		c.redated = append(c.redated, was.Onset)
+	}
 	for _, p := range dated {
-		t.move(was.from, part{nil, p.Cohort})
+		t.move(c, part{nil, p.Cohort})
 	}
 }
 

@@ -22,7 +22,9 @@ func (t *Tracker) placeStanding() {
 	for n := range min(len(firsts), spansAtOnce) {
 		first := firsts[(int(t.window)*spansAtOnce+n)%len(firsts)]
 		parts := slices.DeleteFunc(s.standing(s.counts), func(p part) bool { return p.Onset < first || p.Onset >= first+young })
-		clusters, _ := s.grouping(nil).clusters(parts, nil)
+		g := s.grouping(nil)
+		g.leftover = true // Faults that have gone blind count as they do in what is left of a page.
+		clusters, _ := g.clusters(parts, nil)
 		for _, c := range clusters {
 			if c.lines >= t.policy.PageLines && linesOfParts(c.parts).CountIn(spans[first].Word) > 0 {
 				s.house(c)
