@@ -33,6 +33,7 @@ The later build of those timings also has that day's other changes to the tracke
 
 The judge played about 6,000 seeds to four builds along the way. Four of the stories that failed had a power cut. One was a new bug of this change, two were older bugs, and one was the judge's.
 All four are mended, and are in `TestAPowerCutExplainsOnlyWhatFitsItWheneverTheAlertsCome`.
+Of 1,200 further seeds on the last build, 11 failed. One of those had a power cut, and fails without it too.
 
 ## A carrier's day
 
@@ -51,3 +52,6 @@ So that policy meets the aim against the default's fibres. It has lost 80 fibres
 
 A reboot does too, until it is over. To spare those with no policy, every lone fault would have to wait 4 minutes, and the manual promises its ticket at once.
 I could not repeat the earlier figure of 1.3% to 1.5%.
+
+The whole day also went through `backtest` with no policy, before and after the first of these changes, on an unused seed. Both gave the same figures.
+All 18 dead cables, ports and cards paged, none of 18 power cuts did, and nothing else. Single lines got 5,475 tickets, and 527 of 607 broken fibres had their own.
