@@ -38,3 +38,17 @@ The evidence is kept whole, or known not to be. A collector saves it, and notes 
 A backup whose counters and first state both begin as the first link dies has the samples of a replaced modem, and is taken for one.
 A rename whose polls overlap proves nothing, so a fault that ends after it leaves its line blind or alerting until it is accepted.
 A line is still blind, and does not alert, if its second link's first word comes after the first has died. That is about 30% of the tester's lines with two links, since a rename with an overlap looks the same.
+
+## What it costs
+
+These are three runs of each in turn, on a machine that ran nothing else, with the first fix of the disk's waits too. The two commits also differ by some other work of that hour.
+
+| ms | before | after |
+| --- | --- | --- |
+| `Window` | 4.6, 4.4, 4.5 | 5.2, 5.6, 6.4 |
+| `Plant`, polls of 1 s | 27, 32, 34 | 42, 29, 33 |
+| `Plant`, polls of 10 s | 14, 15, 16 | 18, 16, 15 |
+| `AFedWindow` | 88, 75, 73 | 86, 88, 96 |
+| A relay's `Take`, of 10,500 samples | 0.98, 0.84, 0.86 | 1.10, 1.23, 1.20 |
+
+`Take` was trimmed afterwards, and not timed again. In `BenchmarkTwoLinks`, where each of 3,500 lines has two links, the rule is 18% of a window's profile.

@@ -1,11 +1,13 @@
 package collector
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func playErrors(b *bench, windows int, more string) string {
@@ -41,5 +43,17 @@ func TestAStateThatWasPolledHoldsOnceItIsSentAfterItsStop(t *testing.T) {
 		wantLetters(t, playErrors(b, 8, ""), `A+\?+`)
 		b.write("link,line=L0 up=1")
 		wantLetters(t, playErrors(b, 40, ""), `\?*\.+`)
+	})
+}
+
+func TestKnownIssueAPointWithTooManyTagsLeavesItsLineHealthy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, tags := newBench(t, "", assignment(0, names(0, 1))), ""
+		for i := range 300 {
+			tags += fmt.Sprintf(",t%d=v", i)
+		}
+		playErrors(b, 25, "")
+		got := playErrors(b, 3, "link,line=L0"+tags+" up=0")
+		knownbug.Shows(t, got == "...", "a line whose link is down reads %s", got)
 	})
 }

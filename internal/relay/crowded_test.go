@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -64,4 +65,15 @@ func TestSeriesWithNoRoomCostOneSearch(t *testing.T) {
 	if allocations := testing.AllocsPerRun(100, func() { c.admits(l, now) }); allocations > 0 || c.admits(l, now) {
 		t.Errorf("each refusal takes %g allocations", allocations)
 	}
+}
+
+// A collector takes the two for one series each, so it could test the line.
+func TestKnownIssueTwoPollersShareALinesRoomAtARelay(t *testing.T) {
+	c, refused := newCalendar(t, 1), 0
+	for i := range 2 * 600 {
+		if c.send(fmt.Sprint("m", i/100), fmt.Sprintf("channel=%d,replica=%d", i%100/2, i%2), 1) == nil {
+			refused++
+		}
+	}
+	knownbug.Shows(t, refused > 0, "of a line's 600 series from two pollers, %d streams are refused", refused)
 }

@@ -43,9 +43,9 @@ type pace struct {
 
 // take gives the series a sample that arrived at some Unix time.
 func (s *series) take(e *relayed.Entry, arrived time.Duration) {
-	before, last := s.step, s.values[s.newest()].at
+	before := s.step
 	s.heard = secondOf(arrived)
-	if s.replaced && e.At > last {
+	if s.replaced && e.At > s.values[s.newest()].at {
 		s.revive(s.heard)
 	}
 	s.begin(e.At)
@@ -53,12 +53,12 @@ func (s *series) take(e *relayed.Entry, arrived time.Duration) {
 		return
 	}
 	if before > 0 && s.step > 2*before {
-		s.resume(last, e.At)
+		s.resume(e.At-s.step, e.At)
 	}
 	switch {
 	case s.step > int64(longestRepeat) && !s.measured():
 		s.beats = 0
-	case s.polled() && s.step/stoppedPolls > before && before > 0 && !s.measured(): // It may be sent on change from now on.
+	case s.polled() && s.step > stoppedPolls*before && before > 0 && !s.measured(): // It may be sent on change from now on.
 		s.beats = pollBeats / 2
 	case s.polled(), !s.repeats && !s.measured():
 	case s.keepsStep(before):
@@ -72,7 +72,7 @@ func (s *series) keepsStep(before int64) bool { return max(s.step-before, before
 
 // comesAgain reports whether a series seems to be polled, given the date of its last sample and its step before that.
 func (s *series) comesAgain(at, before int64) bool {
-	return s.polled() || before > 0 && s.keepsStep(before) && s.values[s.newest()].at == at
+	return before > 0 && s.keepsStep(before) && s.values[s.newest()].at == at
 }
 
 // revive is for a replaced series whose labels are back in use. It may now replace its successor.

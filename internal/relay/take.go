@@ -65,7 +65,8 @@ func (r *Relay) takeLocked(sample *feed.Sample, receipt *feed.Receipt, now time.
 		e.Value += r.bases[s]
 	}
 	s.heardInRun = true
-	changes, step := s.count == 0 || s.holds(math.Float64bits(e.Value), e.Word) != 0, s.step
+	mayBeState, step := receipt.Keep == nil && !s.polled(), s.step
+	changes := mayBeState && (s.count == 0 || s.holds(math.Float64bits(e.Value), e.Word) != 0)
 	r.passOnLocked(s, &e, now)
 	if changes && !s.comesAgain(e.At, step) {
 		receipt.Keep = receipt.Synced
