@@ -157,3 +157,26 @@ func TestAFailureAfterBlindnessEndsAnAcknowledgementOnlyIfTheLinesHadWorked(t *t
 		}
 	}
 }
+
+// A page that overtakes a slow list is sent in another round than the one that next reports what Alertmanager has taken.
+func TestAnAcknowledgementEndsAPageSoonWheneverThatReachedASlowAlertmanager(t *testing.T) {
+	for offset := time.Duration(0); offset < 20*time.Second; offset += 700 * time.Millisecond {
+		delivering(t, func(t *testing.T, c *site, m *manager) {
+			c.stop()
+			c.Play(1)
+			time.Sleep(30*time.Second - offset)
+			m.with(func() { m.delay = 1200 * time.Millisecond })
+			c.failOver()
+			time.Sleep(offset)
+			c.Play(1, port...)
+			for m.find(critical).Labels == nil {
+				time.Sleep(100 * time.Millisecond)
+			}
+			c.Must(t, acknowledgement(1))
+			time.Sleep(12 * time.Second)
+			if m.find(critical).firing(time.Now()) {
+				t.Errorf("%v after its leader's start, the page still fires", offset)
+			}
+		})
+	}
+}

@@ -292,11 +292,11 @@ func (r *receiver) identify(ctx context.Context) string {
 // running returns the runs that can be reached.
 func (r *receiver) running() []report { return append(r.reports(), report{run: r.run}) }
 
-// taken returns the firing alerts that this run has had.
+// taken returns the alerts that this run has had while they were firing.
 func (r *receiver) taken(b *bulletin) map[labels]bool {
 	taken := make(map[labels]bool, len(r.fired))
 	for _, e := range b.entries {
-		if t := r.told[e.labels]; t.annotations != nil && (e.state == state.NoticeFiring || t.round == r.round) {
+		if r.told[e.labels].annotations != nil {
 			taken[e.labels] = true
 		}
 	}
