@@ -16,4 +16,4 @@ A second tester found two more of that last kind. A retirement in a large edit c
 
 **Cost.** A small put's keys take 8 bytes more for each line, and 8 for each level of its place.
 
-**Left, by reading.** A line that was passed over lacks the put's facts if it returns later. A repeat whose first try is over 5 minutes old may not see the oldest newer edits. And `apply` names no lines, so it is not trimmed by an edit that comes between its planning and its start.
+**Left, by reading.** A line that was passed over lacks the put's facts if it returns later. [Whole lists and old repeats](apply-undoes-half-an-edit.md) were fixed afterwards.

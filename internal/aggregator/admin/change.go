@@ -87,11 +87,7 @@ func (o *Planner) attempt(ctx context.Context, head *state.Head, request client.
 		}
 		state.Describe(ctx, done, strings.Join(append([]string{what}, plan.Risks...), "; "))
 	}
-	if wanted.lines.inSteps() {
-		_, err = o.commitInSteps(ctx, head, wanted, nil, func(*state.Head) error { return nil }) // Its risks are known already.
-	} else {
-		_, err = o.commit(ctx, head, wanted)
-	}
+	err = o.commitChange(ctx, head, wanted)
 	plan.Epoch = cmp.Or(plan.Epoch, head.Current.Number) // Facts change within the current epoch.
 	return plan, err
 }

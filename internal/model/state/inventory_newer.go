@@ -34,24 +34,72 @@ func (l largeNewer) has(column string) bool {
 	return slices.Contains(l.columns, hashLine(column)&columnBits)
 }
 
+// ErrFirstTryTooOld refuses a repeat that cannot tell which edits are newer. Unlike ErrOvertaken, it does not ask for another repeat.
+const ErrFirstTryTooOld = Refusal("the edit was first sent over 5 minutes ago, and might undo newer ones, so nothing was changed: send it afresh if it still holds")
+
 // NewerThanFirstTry returns nothing unless ctx is that of a repeat.
 func (s *Store) NewerThanFirstTry(ctx context.Context) (Newer, error) {
 	seen, placed := PositionFrom(ctx)
-	first := firstTryOf(ctx)
-	if !placed || first == nil {
+	first, repeat := ctx.Value(firstTryKey{}).(Position)
+	if !placed || !repeat {
 		return Newer{}, nil
 	}
-	from := min(seen.Command, *first)
-	return view(s, func(r raftlog.Reader) (newer Newer, unread error) {
-		err := r.Items(streamEdited, from+1, math.MaxUint64, false, func(_ uint64, edit []byte) bool {
-			if binary.BigEndian.Uint64(edit) > from {
-				unread = newer.add(r, edit[8:])
+	from := min(seen.Command, first.Command)
+	return view(s, func(r raftlog.Reader) (Newer, error) {
+		if s.Head().outlived(first) {
+			if whole, err := keepsEditsAfter(r, from); err != nil || !whole {
+				return Newer{}, cmp.Or(err, error(ErrFirstTryTooOld))
 			}
-			return unread == nil
-		})
-		slices.Sort(newer.keys)
-		return newer, cmp.Or(err, unread)
+		}
+		return editsAfter(r, from, from+1)
 	})
+}
+
+// keepsEditsAfter reports whether it is sure that no edit after some count has been dropped.
+func keepsEditsAfter(r raftlog.Reader, count uint64) (bool, error) {
+	var oldest uint64
+	err := r.Items(streamEdited, 0, math.MaxUint64, false, func(at uint64, _ []byte) bool {
+		oldest = at
+		return false
+	})
+	return oldest <= count+1, err
+}
+
+// editsAfter returns the edits after some count, whose senders had seen at least another.
+func editsAfter(r raftlog.Reader, count, leastSeen uint64) (newer Newer, unread error) {
+	err := r.Items(streamEdited, count+1, math.MaxUint64, false, func(_ uint64, edit []byte) bool {
+		if binary.BigEndian.Uint64(edit) >= leastSeen {
+			unread = newer.add(r, edit[8:])
+		}
+		return unread == nil
+	})
+	slices.Sort(newer.keys)
+	return newer, cmp.Or(err, unread)
+}
+
+// SinceListWasSent serves a request that has a position, and the whole list of lines. It returns every edit since its first try,
+// and a context in which the guard keeps newer edits' facts from it, as from a repeat. Its 5 minutes count from that try.
+func (s *Store) SinceListWasSent(ctx context.Context) (context.Context, Newer, error) {
+	seen, _ := PositionFrom(ctx)
+	first, repeat := ctx.Value(firstTryKey{}).(Position)
+	if !repeat {
+		first = seen
+	}
+	if s.Head().outlived(first) {
+		return ctx, Newer{}, ErrFirstTryTooOld
+	}
+	seen.Window = min(seen.Window, first.Window)
+	newer, err := view(s, func(r raftlog.Reader) (Newer, error) { return editsAfter(r, min(seen.Command, first.Command), 0) })
+	return WithFirstTry(WithPosition(ctx, seen), first), newer, err
+}
+
+// UndoneBy reports whether a claim would undo what the edits have done to a line, apart from its address.
+func (n Newer) UndoneBy(line string, own LineClaim) bool {
+	if len(n.keys) == 0 {
+		return false
+	}
+	theirs, _ := n.claim(line)
+	return n.CameOrWent(line) || own.concerns()&theirs.Sets&^AddressAspect != 0 || own == Retiring && n.Listed(line)
 }
 
 func (n *Newer) add(r raftlog.Reader, stored LineKeys) error {

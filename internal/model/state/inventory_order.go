@@ -155,12 +155,14 @@ type firstTryKey struct{}
 
 // WithFirstTry returns the context of a request that is sent again, and had a position when it was first sent.
 func WithFirstTry(ctx context.Context, first Position) context.Context {
-	return context.WithValue(ctx, firstTryKey{}, &first.Command)
+	return context.WithValue(ctx, firstTryKey{}, first)
 }
 
 func firstTryOf(ctx context.Context) *uint64 {
-	first, _ := ctx.Value(firstTryKey{}).(*uint64)
-	return first
+	if first, repeat := ctx.Value(firstTryKey{}).(Position); repeat {
+		return &first.Command
+	}
+	return nil
 }
 
 type editedKey struct{}

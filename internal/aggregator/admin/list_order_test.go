@@ -1,0 +1,148 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/topology"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// drawList returns a desk's 280 lines. Some of the first six are left out, or have values that end in 1.
+func drawList(random *rand.Rand) []byte {
+	maybe := func(value, otherwise string, line int) string {
+		if line < 6 && random.IntN(12) == 0 {
+			return value
+		}
+		return otherwise
+	}
+	list := []byte("line,address,port,cable\n")
+	for i := range 280 {
+		if maybe("left out", "", i) == "" {
+			list = fmt.Appendf(list, "line-%d,%s,%s,%s\n", i, maybe(fmt.Sprint("192.0.1.", 1+i), "", i), maybe("p1", fmt.Sprint("port-", i/topology.LinesPerPort), i), maybe("cable1", "", i))
+		}
+	}
+	return list
+}
+
+// An overtakenDesk does something just before the first command that it is given.
+type overtakenDesk struct {
+	guardedDesk
+	first func()
+}
+
+func (d overtakenDesk) Submit(ctx context.Context, command state.Command) ([]byte, error) {
+	d.first()
+	return d.guardedDesk.Submit(ctx, command)
+}
+
+// applyAsAClient sends a request, which has its position already, until it is no longer overtaken.
+func (d *desk) applyAsAClient(first state.Position, request client.ChangeRequest) error {
+	_, err := d.Change(state.WithPosition(d.t.Context(), first), request, state.Mark{})
+	if errors.Is(err, state.ErrOvertaken) {
+		_, err = d.Change(state.WithFirstTry(d.now(), first), request, state.Mark{})
+	}
+	return err
+}
+
+// The edit comes while the list is on its way, or once it is planned.
+func TestAListEndsAsIfItHadComeBeforeANewerEditOrIsRefused(t *testing.T) {
+	t.Parallel()
+	outcomes := map[bool]int{}
+	for seed := range uint64(130) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		d, inTurn := newDesk(t, 14, 7), newDesk(t, 14, 7)
+		request, newer := client.ChangeRequest{}, drawEdit(random, 2, true)
+		if seed%3 == 0 {
+			request = enrolling(7)
+		}
+		request.Lines, request.AcceptRisks = drawList(random), true
+		first, other := d.store.Position(), New(d.store, guardedDesk{d}, d.logger)
+		edit := sync.OnceFunc(func() {
+			must.Get(other.Patch(d.now(), client.InventoryEdit{Put: []client.LinePut{{Line: "line-9"}}}, state.Mark{}))
+			must.Get(other.Patch(d.now(), newer, state.Mark{}))
+		})
+		if seed%2 == 0 {
+			edit()
+		}
+		d.cluster = overtakenDesk{guardedDesk{d}, edit}
+		err := d.applyAsAClient(first, request)
+		edit()
+		if outcomes[err == nil]++; err == nil {
+			must.Do(inTurn.change(request))
+		} else if !strings.Contains(err.Error(), "has been edited since") {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		must.Get(inTurn.Patch(t.Context(), newer, state.Mark{}))
+		if got, want := placesAndFacts(d.store.Head()), placesAndFacts(inTurn.store.Head()); !maps.Equal(got, want) {
+			t.Fatalf("seed %d gave %v:\n got %v\nwant %v", seed, err, got, want)
+		}
+	}
+	if outcomes[true] < 30 || outcomes[false] < 30 {
+		t.Errorf("%d lists were applied, and %d refused", outcomes[true], outcomes[false])
+	}
+}
+
+func TestAListGoesThroughBesideAFeedOfLeasesAndStillOvertakesOlderEdits(t *testing.T) {
+	t.Parallel()
+	d, list := newDesk(t, 14, 7), []byte("line,address,cable\n")
+	for i := range 280 {
+		list = fmt.Appendf(list, "line-%d,198.51.%d.%d,c\n", i, i/200, 1+i%200)
+	}
+	first, other, leases := d.store.Position(), New(d.store, guardedDesk{d}, d.logger), []client.LinePut(nil)
+	lease := func() {
+		leases = append(leases, client.LinePut{Line: fmt.Sprint("line-", len(leases)), Address: new(fmt.Sprint("192.0.2.", 1+len(leases)))})
+		must.Get(other.Patch(d.now(), client.InventoryEdit{Put: leases[len(leases)-1:]}, state.Mark{}))
+	}
+	lease() // Its sender had seen no more than the list's, so it counts as older.
+	lease()
+	heldUp := d.now()
+	d.cluster = overtakenDesk{guardedDesk{d}, lease}
+	must.Do(d.applyAsAClient(first, client.ChangeRequest{Lines: list}))
+	if wrong := d.differing(append(leases[1:], client.LinePut{Line: "line-99", Labels: map[string]string{"cable": "c"}})); len(wrong) > 0 {
+		t.Errorf("after %d leases, these lines are wrong: %v", len(leases), wrong)
+	}
+	if err := d.putAt(heldUp, client.LinePut{Line: "line-99", PingLimit: new(5.0)}); !errors.Is(err, state.ErrOvertaken) {
+		t.Errorf("an older put of what the list left as it was gave %v", err)
+	}
+}
+
+func TestARepeatIsRefusedOnceTheNewerEditsAreForgotten(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, 14, 7)
+	d.cluster = guardedDesk{d}
+	put := func(line int, cable string) client.LinePut {
+		return client.LinePut{Line: fmt.Sprint("line-", line), Labels: map[string]string{"cable": cable}}
+	}
+	first, refused := d.store.Position(), 0
+	must.Do(d.putAt(d.now(), put(9, "any")))
+	must.Do(d.putAt(d.now(), put(0, "newer")))
+	for minute := 1; minute <= 20; minute++ {
+		for range 6 {
+			head := d.store.Head()
+			d.replica.Must(t, state.NewDecide(head.Last+1, head.Current.Number, nil, nil, nil, 0), &state.AppendRecord{Window: head.Last + 1})
+		}
+		must.Do(d.putAt(d.now(), put(9, "any")))
+		err := d.putAt(state.WithFirstTry(d.now(), first), put(0, "older"))
+		if errors.Is(err, state.ErrFirstTryTooOld) && minute > 5 {
+			refused++
+		} else if err != nil {
+			t.Fatalf("after %d minutes: %v", minute, err)
+		}
+		if len(d.differing([]client.LinePut{put(0, "newer")})) > 0 {
+			t.Fatalf("after %d minutes, the repeat undid the newer edit", minute)
+		}
+	}
+	_, err := d.Change(state.WithFirstTry(d.now(), first), client.ChangeRequest{Lines: drawList(rand.New(rand.NewPCG(1, 1))), AcceptRisks: true}, state.Mark{})
+	if refused == 0 || !errors.Is(err, state.ErrFirstTryTooOld) {
+		t.Errorf("%d repeats were refused, and a list gave %v", refused, err)
+	}
+}
