@@ -5,12 +5,14 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 const (
 	// answersGather is how long a merger collects answers to polls. They follow its Statuses, so most of a window's come within that.
 	answersGather = 200 * time.Millisecond
-	// answersAtOnce keeps each word small enough not to hold up the feed.
+	// answersAtOnce keeps each word small enough not to hold up the feed. It has fewer of those that were given more room.
 	answersAtOnce = 32
 )
 
@@ -39,7 +41,11 @@ func (p *pollAnswers) pass(send func([]relayed)) {
 		if len(answers) == 0 {
 			return
 		}
-		for some := range slices.Chunk(answers, answersAtOnce) {
+		largest := wire.MaxAnchorsSize
+		for _, answer := range answers {
+			largest = max(largest, len(answer.Message.Lines))
+		}
+		for some := range slices.Chunk(answers, max(1, answersAtOnce*wire.MaxAnchorsSize/largest)) {
 			send(some)
 		}
 	}

@@ -67,7 +67,7 @@ func (c *Collector) answerPoll(poll wire.Anchors, lines []string) *wire.Anchors 
 	answer, listed := poll.Reply(), min(len(lines), 4*wire.MaxAnchorsSize) // Their bits take half a frame at most.
 	answer.Moved = lineset.NewBitmap(listed)
 	var pack anchor.Pack
-	room := wire.MaxAnchorsSize - len(answer.Frame())
+	room := poll.AnswerSize() - len(answer.Frame())
 	for _, position := range poll.Asked {
 		if int64(position) >= int64(len(lines)) || !c.memory.Offer(&pack, room, position, c.lineTable.index[lines[position]]) {
 			break

@@ -67,7 +67,7 @@ func (r *rig) play(windows int) {
 func (r *rig) reply(question *wire.Anchors, seat int, lines []uint32) *wire.Anchors {
 	var pack anchor.Pack
 	for _, position := range question.Asked {
-		if !pack.Add(anchor.Line{Number: position, Anchors: r.offer(seat, lines[position])}, wire.MaxAnchorsSize) {
+		if !pack.Add(anchor.Line{Number: position, Anchors: r.offer(seat, lines[position])}, question.AnswerSize()) {
 			break
 		}
 	}
@@ -160,6 +160,41 @@ func TestLinesWhoseAnswersAreCutShortAreAllStored(t *testing.T) {
 			t.Errorf("%d lines were stored", r.written)
 		}
 	})
+}
+
+// The lines warm up just as a pass has begun, and a dead member makes each poll run to its end.
+func TestLinesWithManySeriesAreStoredWithinFifteenMinutes(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for _, series := range []int{8, 128} {
+		synctest.Test(t, func(t *testing.T) {
+			const lines = 3500
+			r := newRig(t, lines, 3, 3)
+			var cold, warm []anchor.Anchor
+			for channel := range series {
+				a := typical(0, 0)[0]
+				a.Kind, a.Level, a.Labels, a.Sizes = anchor.Gauge, 30, uint32(channel+1), says(30, 0.3)[0].Sizes
+				cold, warm = append(cold, anchor.Anchor{Key: a.Key, Marks: anchor.Pending}), append(warm, a)
+			}
+			r.offer = answering(cold, cold)
+			r.play(8)
+			r.offer, r.moved = answering(warm, warm), func(int, uint32) bool { return true }
+			r.play(90)
+			for _, line := range must.Get(r.Store.Anchors(r.replica.Head(), r.replica.Head().Current.Committees[0].Lines)) {
+				if len(line.Anchors) != series || line.Anchors[0].Has(anchor.Pending) {
+					t.Fatalf("with %d series, line %d has no level yet", series, line.Number)
+				}
+			}
+		})
+	}
+}
+
+func TestLiarsGetNoMoreRoomForTheirAnswers(t *testing.T) {
+	var polled turn
+	polled.noteSizes([]int{wire.MaxAnchorsSize, 100, wire.MaxAnchorsSize, 200, 300}, 3, pollLines)
+	if room, cost := polled.room(pollLines), polled.cost(pollLines); room != 0 || cost != pollLines {
+		t.Errorf("the next poll gives %d bytes, and costs %d lines", room, cost)
+	}
 }
 
 // typical is a line with a link, a probe, a delay, a signal in each direction and a count of errors.

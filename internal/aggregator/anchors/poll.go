@@ -21,7 +21,7 @@ const (
 	pollLines, windowLines = 512, 16384
 	// A committee is polled at least every restWindows, if only to hear what has moved.
 	restWindows = 8
-	// A pass over its lines that are due begins passWindows after the last one did, for each poll that that took.
+	// A pass over its lines that are due begins passWindows after the last one did, for each pollLines lines that that had.
 	passWindows = 6
 	// Every reviewWindows all its lines are due, in case liars have kept a change from being heard.
 	reviewWindows = 1080
@@ -52,11 +52,40 @@ type turn struct {
 	// from is the position that the pass has reached, or 0 between passes.
 	from int
 	// These are windows.
-	pollAt, passAt, reviewAt int64
+	pollAt, passBegan, reviewAt int64
+	// passed counts the lines that the last pass has got through.
+	passed int
+	// answerSize is what a majority's answers have lately reached, in bytes. So liars cannot raise it.
+	answerSize int
 	// urgent says that the last poll was about faults. The next is then part of a pass, so that neither keeps the other out.
 	urgent bool
 	// measurers is of its members at the last poll.
 	measurers uint16
+}
+
+// passAt returns the window from which the next pass may begin.
+func (t *turn) passAt() int64 {
+	return t.passBegan + passWindows*int64(max(1, (t.passed+pollLines-1)/pollLines))
+}
+
+// room returns the wire.Anchors.Room of a poll about some lines. Those with many series would otherwise take hundreds of polls.
+func (t *turn) room(lines int) uint32 {
+	const nearlyFull, growth = wire.MaxAnchorsSize * 3 / 4, 4
+	if lines == 0 || t.answerSize < nearlyFull {
+		return 0
+	}
+	return uint32(min(growth*t.answerSize, wire.MostAnchorsRoom))
+}
+
+// cost returns how much of windowLines a poll about some lines takes. The work goes by their series.
+func (t *turn) cost(lines int) int { return max(lines, lines*t.answerSize/wire.MaxAnchorsSize) }
+
+// noteSizes takes those of a majority's answers or more. Small ones say nothing if few lines were asked about.
+func (t *turn) noteSizes(sizes []int, majority, asked int) {
+	slices.Sort(sizes)
+	if size := sizes[len(sizes)-majority]; size > t.answerSize || asked == pollLines {
+		t.answerSize = size
+	}
 }
 
 // openPolls starts at a random committee, since a large fleet may have more lines due than can be asked about.
@@ -83,11 +112,12 @@ func (x *Exchange) openPolls(head *state.Head) {
 			}
 			t.urgent = t.urgent && len(asked) > 0
 		}
-		if room -= len(asked); len(asked) == 0 && head.Last < t.pollAt {
+		room -= t.cost(len(asked))
+		if len(asked) == 0 && head.Last < t.pollAt {
 			continue
 		}
 		t.pollAt, p.answers = head.Last+restWindows, make([]*wire.Anchors, len(committees[c].Members))
-		p.question = &wire.Anchors{Revision: head.CommitteeRevisions(c).Duty, Epoch: head.Current.Revision(c), Window: head.Last, Poll: true, Asked: asked}
+		p.question = &wire.Anchors{Revision: head.CommitteeRevisions(c).Duty, Epoch: head.Current.Revision(c), Window: head.Last, Poll: true, Asked: asked, Room: t.room(len(asked))}
 		x.mu.Lock()
 		x.polls[c] = p
 		x.mu.Unlock()
@@ -114,7 +144,7 @@ func (x *Exchange) lasting(head *state.Head) map[int][]uint32 {
 
 // nextInPass returns the next positions that are due, if a pass is under way or may begin.
 func (x *Exchange) nextInPass(window int64, t *turn, lines []uint32) (asked []uint32) {
-	if t.from == 0 && window < t.passAt {
+	if t.from == 0 && window < t.passAt() {
 		return nil
 	}
 	for position := t.from; position < len(lines) && len(asked) < pollLines; position++ {
@@ -126,9 +156,7 @@ func (x *Exchange) nextInPass(window int64, t *turn, lines []uint32) (asked []ui
 	case len(asked) == 0:
 		t.from = 0
 	case t.from == 0:
-		t.passAt = window + passWindows
-	default:
-		t.passAt += passWindows
+		t.passBegan, t.passed = window, 0
 	}
 	return asked
 }
@@ -144,6 +172,9 @@ func (x *Exchange) closePolls(ctx context.Context, head *state.Head) {
 		}
 	}
 	x.mu.Unlock()
+	if len(over) == 0 { // Large answers leave tens of megabytes there.
+		x.offers = offers{}
+	}
 	agreed := map[int64]*batch{} // by the window after which they were asked
 	for c, p := range over {
 		if p.revision != head.Revision {
@@ -195,12 +226,14 @@ func (x *Exchange) settle(head *state.Head, c int, p *poll) (changed []anchor.Li
 	t, lines, majority := x.turns[c], p.epoch.Committees[c].Lines, head.Current.Merger.Need()
 	excluded := head.Excluded(head.Current, c)
 	moved, heard := make([]uint64, len(lines)), 0
+	var sizes []int
 	x.offers.reset()
 	for seat, answer := range p.answers {
 		if answer == nil || excluded>>seat&1 == 1 {
 			continue
 		}
 		heard++
+		sizes = append(sizes, len(answer.Lines)+8*len(answer.Moved))
 		x.offers.add(seat, answer.Lines)
 		for _, position := range answer.Moved[:min(len(answer.Moved), len(lines)/64+1)].IDs() {
 			if int(position) < len(lines) {
@@ -212,6 +245,7 @@ func (x *Exchange) settle(head *state.Head, c int, p *poll) (changed []anchor.Li
 		t.reviewAt = 0
 		return nil
 	}
+	t.noteSizes(sizes, majority, len(p.question.Asked))
 	review := head.Last >= t.reviewAt
 	if review {
 		t.reviewAt = head.Last + reviewWindows
@@ -234,6 +268,10 @@ func (x *Exchange) settle(head *state.Head, c int, p *poll) (changed []anchor.Li
 		t.from = int(slices.Max(answered)) + 1
 	} else if p.inPass {
 		t.from = int(slices.Max(p.question.Asked)) + 1
+	}
+	if p.inPass {
+		through, _ := slices.BinarySearch(p.question.Asked, uint32(t.from))
+		t.passed += through
 	}
 	if len(answered) == 0 {
 		return nil

@@ -25,7 +25,11 @@ type questions struct {
 	unanswered atomic.Int32
 	// first says that the collector's reports come here, and not only their copies. One aggregator's polls are enough.
 	first atomic.Bool
+	// mostRoom is the most that any of them has given. Its answer may come after later questions.
+	mostRoom atomic.Uint32
 }
+
+func (q *questions) room() int { return int(q.mostRoom.Load()) }
 
 // question returns the frame of any question that the collector has not had yet. told is the revision that it has had time to fetch.
 func (l *link) question(head *state.Head, told uint64) []byte {
@@ -34,6 +38,7 @@ func (l *link) question(head *state.Head, told uint64) []byte {
 	}
 	if question := l.Anchors.Question(head, l.id.Load()); question != nil && question.Revision <= told && l.asked.last.Swap(question) != question {
 		l.asked.unanswered.Add(1)
+		l.asked.mostRoom.Store(max(l.asked.mostRoom.Load(), question.Room))
 		return question.Frame()
 	}
 	return nil

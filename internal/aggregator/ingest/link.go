@@ -142,7 +142,7 @@ func (l *link) caller() (caller, *wire.Refusal) {
 
 // serveFrame reads and answers a frame. An error ends the link.
 func (l *link) serveFrame() error {
-	kind, body, err := wire.ReadFrame(l.conn, l.limit)
+	kind, body, err := wire.ReadFrameWithRoom(l.conn, l.limit, l.asked.room)
 	if errors.Is(err, wire.ErrTooLarge) {
 		return wire.Refuse(0, http.StatusRequestEntityTooLarge, "%v", err)
 	} else if err != nil {

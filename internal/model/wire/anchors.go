@@ -13,8 +13,10 @@ import (
 const KindAnchors Kind = 13
 
 const (
-	// MaxAnchorsSize bounds the body of a KindAnchors frame from a collector.
+	// MaxAnchorsSize bounds the body of a KindAnchors frame from a collector, unless a poll has given it more Room.
 	MaxAnchorsSize = 64 << 10
+	// MostAnchorsRoom is the most that a poll gives.
+	MostAnchorsRoom = 512 << 10
 	// MaxAsked is how many lines one question may be about.
 	MaxAsked = 1024
 )
@@ -34,7 +36,13 @@ type Anchors struct {
 	Moved lineset.Bitmap
 	// Lines is an answer's anchor.Pack. It may leave out lines that were asked about.
 	Lines []byte
+	// Room is how large the answer to a poll about some lines may be, if that is over MaxAnchorsSize.
+	// It takes the place of Lines in the frame, where collectors of 0.7.0 or earlier overlook it.
+	Room uint32
 }
+
+// AnswerSize returns how large the body of a poll's answer may be.
+func (a Anchors) AnswerSize() int { return int(min(max(a.Room, MaxAnchorsSize), MostAnchorsRoom)) }
 
 // Reply returns an answer that has no lines yet.
 func (a Anchors) Reply() *Anchors {
@@ -54,6 +62,9 @@ const pollAt, anchorsHeaderSize = 24, 29
 
 // Frame returns a whole frame.
 func (a Anchors) Frame() []byte {
+	if a.Room > 0 {
+		a.Lines = binary.BigEndian.AppendUint32(nil, a.Room)
+	}
 	size := anchorsHeaderSize + 4*len(a.Asked) + 8*len(a.Moved) + len(a.Lines)
 	frame := binary.BigEndian.AppendUint32(append(make([]byte, 0, HeaderSize+size), byte(KindAnchors)), uint32(size))
 	frame, _ = binary.Append(frame, binary.BigEndian, anchorsHeader{a.Revision, a.Epoch, a.Window, a.Poll, uint16(len(a.Asked)), uint16(len(a.Moved))}) // It fails only on other types.
@@ -79,7 +90,7 @@ func DecodeAnchors(body []byte) (Anchors, error) {
 	if h.Asked > MaxAsked {
 		return Anchors{}, fmt.Errorf("ask for the anchors of at most %d lines at a time", MaxAsked)
 	}
-	a := Anchors{h.Revision, h.Epoch, h.Window, h.Poll, make([]uint32, h.Asked), make(lineset.Bitmap, h.Moved), nil}
+	a := Anchors{h.Revision, h.Epoch, h.Window, h.Poll, make([]uint32, h.Asked), make(lineset.Bitmap, h.Moved), nil, 0}
 	for _, part := range []any{a.Asked, []uint64(a.Moved)} {
 		size, _ := binary.Decode(body[read:], binary.BigEndian, part) // Its length was checked.
 		read += size
@@ -90,5 +101,8 @@ func DecodeAnchors(body []byte) (Anchors, error) {
 		}
 	}
 	a.Lines = body[read:]
+	if a.Poll && len(a.Asked) > 0 && len(a.Lines) == 4 {
+		a.Room, a.Lines = binary.BigEndian.Uint32(a.Lines), nil
+	}
 	return a, nil
 }

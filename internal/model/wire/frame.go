@@ -157,13 +157,18 @@ func DecodeWindows(body []byte) (windows []int64) {
 // ReadFrame reads one frame with a body of at most limit bytes. A TLS
 // connection needs no further buffering.
 func ReadFrame(r io.Reader, limit int) (Kind, []byte, error) {
+	return ReadFrameWithRoom(r, limit, func() int { return 0 })
+}
+
+// ReadFrameWithRoom is ReadFrame for a link whose polls give Room. That is asked for once an answer has begun to arrive.
+func ReadFrameWithRoom(r io.Reader, limit int, room func() int) (Kind, []byte, error) {
 	var header [HeaderSize]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return 0, nil, err
 	}
 	switch Kind(header[0]) {
 	case KindAnchors:
-		limit = max(limit, MaxAnchorsSize)
+		limit = max(limit, MaxAnchorsSize, room())
 	case KindWhy:
 		limit = max(limit, maxWhySize)
 	case KindAbout:
