@@ -22,6 +22,8 @@ type sourcePlan struct {
 	// LiarsBesideRelay is how many members may lie while one of three relays does. BeyondThat is the share of committees that have more.
 	LiarsBesideRelay int     `json:"liars_beside_a_relay"`
 	BeyondThat       float64 `json:"committees_with_more_liars"`
+	// noThreeRelays says that relays were listed, and no node has three.
+	noThreeRelays bool
 }
 
 func (c planCommand) sources(p *fleetPlan, lists *folder.Options) (sourcePlan, error) {
@@ -47,7 +49,9 @@ func planSources(p *fleetPlan, table *relays.Table, kafka bool, inventory *topol
 	if inventory == nil {
 		lines[table.Sources("", p.PerLine, readers)] = p.Lines
 	} else {
+		plan.noThreeRelays = true
 		for place, count := range inventory.Places() {
+			plan.noThreeRelays = plan.noThreeRelays && len(table.Of(place.Node)) < 3
 			lines[table.Sources(place.Node, p.PerLine, readers)] += count
 		}
 	}
@@ -61,6 +65,9 @@ func planSources(p *fleetPlan, table *relays.Table, kafka bool, inventory *topol
 
 func (p sourcePlan) describeSources() string {
 	text := []string{"Independent sources: " + display.Sources(p.Sources) + ". Kafka, or one relay, is one source, which can mislead a whole committee."}
+	if p.noThreeRelays {
+		return text[0]
+	}
 	if p.LiarsBesideRelay < 0 {
 		return strings.Join(append(text, "At this size, so can one of three relays."), "\n")
 	}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/model/relays"
+	"github.com/quorvet/quorvet/internal/model/topology"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -33,5 +35,17 @@ func TestPlanSaysWhatDependsOnEachRegion(t *testing.T) {
 	command.Lines = "3"
 	if _, _, err := command.fleet(); err == nil || !strings.Contains(err.Error(), "--lines must be a file") {
 		t.Errorf("with a count of lines: %v", err)
+	}
+}
+
+func TestPlanSpeaksOfThreeRelaysOnlyIfANodeHasThem(t *testing.T) {
+	list := []relays.Relay{{Name: "a", Nodes: []string{"node-0"}}, {Name: "b", Nodes: []string{"node-0"}}, {Name: "c", Nodes: []string{"node-0"}}}
+	fleet := &fleetPlan{Compromised: 0.1}
+	fleet.Hosts, fleet.PerLine = 100, 21
+	for _, count := range []int{1, 3} {
+		text := planSources(fleet, &relays.Table{Relays: list[:count]}, false, topology.SyntheticInventory(10)).describeSources()
+		if strings.Contains(text, "three relays") != (count == 3) {
+			t.Errorf("with %d: %s", count, text)
+		}
 	}
 }

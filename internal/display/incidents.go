@@ -109,7 +109,17 @@ var Events = Table[client.Event]{
 		return []string{unsigned(e.Seq), when(e.At), e.Type,
 			onlyIf(e.Incident != 0, unsigned(e.Incident)), onlyIf(e.Silence != 0, unsigned(e.Silence)), e.By, e.Text}
 	},
+	Brief: briefEvent,
 	Empty: "No events.",
+}
+
+// briefEvent cuts short a change that names hundreds of lines. People's own words stay whole.
+func briefEvent(e client.Event) client.Event {
+	const longest = 240
+	if e.Type == "changed" && len(e.Text) > longest {
+		e.Text = strings.ToValidUTF8(e.Text[:longest], "") + "... (--json has the rest)"
+	}
+	return e
 }
 
 // Silences is the table of silences.

@@ -32,8 +32,17 @@ const (
 type Table[T any] struct {
 	Columns []string
 	Row     func(T) []string
+	// Brief, if set, shortens an item for Text.
+	Brief func(T) T
 	// Empty is printed, in Text only, in place of a table with no rows.
 	Empty string
+}
+
+func (t Table[T]) row(item T, format Format) []string {
+	if format == Text && t.Brief != nil {
+		item = t.Brief(item)
+	}
+	return t.Row(item)
 }
 
 // Print writes the items. In JSON they are one array. Nothing is written if
@@ -49,7 +58,7 @@ func (t Table[T]) Print(w io.Writer, format Format, items iter.Seq2[T, error]) e
 		if err == nil && format == JSON {
 			err = writeElement(out, item, count == 0)
 		} else if err == nil {
-			err = rows.Write(t.Row(item)...)
+			err = rows.Write(t.row(item, format)...)
 		}
 		if err != nil {
 			return errors.Join(err, rows.Flush(), out.Flush())
@@ -74,7 +83,7 @@ func (t Table[T]) Follow(w io.Writer, format Format, items iter.Seq2[T, error]) 
 		if err == nil && format == JSON {
 			err = Object(w, item)
 		} else if err == nil {
-			err = errors.Join(rows.Write(t.Row(item)...), rows.Flush())
+			err = errors.Join(rows.Write(t.row(item, format)...), rows.Flush())
 		}
 		if err != nil {
 			return err

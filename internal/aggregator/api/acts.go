@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 
 	"github.com/quorvet/quorvet/client"
@@ -53,6 +54,10 @@ func (s *server) activity(c *call) (any, error) {
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
-	events, err := s.Store.Activity(uint64(before), limit+1)
-	return page(s.eventsFor(c, events), limit, func(last client.Event) int64 { return int64(last.Seq) }), err
+	events, more, err := s.Store.Activity(uint64(before), limit)
+	found := client.Page[client.Event]{Items: s.eventsFor(c, events)}
+	if more {
+		found.Next = strconv.FormatUint(events[len(events)-1].Seq, 10)
+	}
+	return found, err
 }

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -70,4 +71,27 @@ func TestAPageOfLinesWithLongLabelsIsShort(t *testing.T) {
 	}
 	names := paged(t, c, path, func(l client.Line) string { return l.Line }, func(int) {})
 	same(t, "the lines", len(slices.Compact(names)), 960)
+}
+
+func TestAPageOfLongEventsIsShort(t *testing.T) {
+	t.Parallel()
+	const acts = 600
+	c := start(t, apitest.Options{Replicas: 1})
+	for range acts {
+		c.Commit(state.NewRecorded(state.Act{Type: incident.EventChanged, By: "ops", Text: "edited lines", Detail: strings.Repeat("x", 4000)}))
+	}
+	for _, path := range []string{"/v1/events?limit=10000", "/v1/activity?limit=10000"} {
+		if size := len(newCaller(t, c, 0, principal.Operator).get(200, path)); size > 1200<<10 {
+			t.Errorf("the first page of %s has %d bytes", path, size)
+		}
+	}
+	operator := c.Client(principal.Operator)
+	for _, events := range []iter.Seq2[client.Event, error]{operator.Events(t.Context(), 0), operator.Activity(t.Context())} {
+		read := 0
+		for _, err := range events {
+			must.Do(err)
+			read++
+		}
+		same(t, "the events", read, acts)
+	}
 }

@@ -24,7 +24,8 @@ func (s *server) report(c *call) (any, error) {
 	// The count is large, so nothing of it outlasts the turn.
 	work, answer := reportBytes(q, asCSV, int64(s.Store.Head().Current.Inventory.Len()))
 	return c.withRoomToWork(s.reporting, work, answer, func() (any, error) {
-		counted, err := spells.Ledger{Store: s.Store, Yield: s.Yield}.Count(c.Context(),
+		charge := func(bytes int64) func() { return c.claim.all.Charge(min(bytes, budget.MostForReport)) }
+		counted, err := spells.Ledger{Store: s.Store, Yield: s.Yield, Charge: charge}.Count(c.Context(),
 			spells.Query{From: q.From, To: q.To, By: spells.Level(q.Level()), Within: incident.Place(q.Within)})
 		switch {
 		case errors.Is(err, spells.ErrTooLong):

@@ -124,3 +124,10 @@ func TestANoteThatIsSentAgainAfterAnotherIsAddedOnce(t *testing.T) {
 	same(t, "notes", len(notes), 2)
 	same(t, "notes, once it is said anew", len(must.Get(operator.AddNote(t.Context(), 1, "ticket")).Notes), 3)
 }
+
+func TestANoteWhoseAnswerCannotBeReadHasAnUnknownOutcome(t *testing.T) {
+	c := withIncidents(t)
+	c.Replicas[0].Set(apitest.Stopping)
+	newCaller(t, c, 0, principal.Operator).expect(http.StatusGatewayTimeout, http.MethodPost, "/v1/incidents/1/notes", `{"text": "crew"}`)
+	same(t, "notes", len(must.Get(c.Client(principal.Reader).Pin(c.Replicas[1].Address).Incident(t.Context(), 1)).Notes), 1)
+}

@@ -64,6 +64,9 @@ func (l Ledger) tally(ctx context.Context, head *state.Head, q Query) (*tally, e
 	if err != nil {
 		return nil, err
 	}
+	if l.Charge != nil {
+		defer l.Charge(silences.size())()
+	}
 	t := newTally(q, head.Schedule, epoch.Inventory, head.Current.Inventory, silences)
 	t.dark.add(span{t.period.from, t.start(next)})
 	source := chapters{l, &writer{store: l.Store, chapter: chapter{from: next, to: next}, epoch: epoch}}

@@ -21,6 +21,8 @@ type Ledger struct {
 	Store *state.Store
 	// Yield waits while a window needs the processor. It is called between small steps, and its error ends the work.
 	Yield func(context.Context) error
+	// Charge, if set, is told of the memory that a report's silences take. That is known only once they are read.
+	Charge func(bytes int64) (release func())
 }
 
 // Keep commits the chapters of all final windows, oldest first, until ctx ends. It is a duty of the leader.

@@ -25,6 +25,7 @@ const (
 // silences are those of a period, as a tally needs them. They leave out those that cover a line only for so long.
 type silences struct {
 	period span
+	count  int
 	whole  byPlace // those that pick no lines
 	// A group is the silences that pick the same lines: by a name, by a list, or by the label that they have now.
 	// picks has each line's groups. Retired lines count, and so do those that have left a silence's place.
@@ -106,6 +107,12 @@ func (l Ledger) silences(ctx context.Context, head *state.Head, q Query) (*silen
 	return all, err
 }
 
+// size returns about how many bytes they take.
+func (all *silences) size() int64 {
+	const perSilence = 256
+	return int64(all.picks.Size() + perSilence*all.count)
+}
+
 func (all *silences) timingOf(s incident.Silence) *timing {
 	from, _ := s.Span()
 	within := span{from.UnixMilli(), s.Lapses().UnixMilli()}.within(all.period)
@@ -126,6 +133,7 @@ func (all *silences) add(s incident.Silence, t *timing, names *topology.Inventor
 		group[place] = new(file)
 	}
 	group[place].timings = append(group[place].timings, t)
+	all.count++
 }
 
 func (all *silences) newGroup() uint32 {

@@ -121,3 +121,23 @@ func TestAReportDoesNotFollowASilenceThatRecursForCenturies(t *testing.T) {
 		t.Errorf("the next year has %d ms of silence", got)
 	}
 }
+
+func TestAReportChargesTheMemoryOfItsSilencesWhileItCounts(t *testing.T) {
+	const lines = 50_000
+	inventory := topology.SyntheticInventory(lines)
+	r, began := found(t, inventory, 3), schedule.Start(first)
+	r.Must(t, &state.AddSilence{Silence: incident.Silence{
+		From: began, Until: began.Add(time.Hour), Created: incident.Stamp{By: "ops", At: began}, Plan: incident.Plan{Listed: incident.ListOf(inventory.ActiveIDs()...)},
+	}})
+	decide(t, r, nil, nil, nil)
+	var charged, held int64
+	charging := ledger(r)
+	charging.Charge = func(bytes int64) func() {
+		charged, held = bytes, bytes
+		return func() { held = 0 }
+	}
+	must.Get(charging.Count(t.Context(), Query{From: began, To: schedule.End(r.Head().Last), By: ByRegion}))
+	if charged < 4*lines || charged > 16*lines || held != 0 {
+		t.Errorf("%d bytes were charged, and %d still are", charged, held)
+	}
+}

@@ -165,10 +165,11 @@ func (all *liveTallies) step(head *state.Head) time.Duration {
 	var overtaken int64
 	for window, last := liveWindows(head, now); window <= last; window++ {
 		t := all.tally(head, keyOf(head, window))
-		if advance(t).interrupted() {
+		m := advance(t)
+		if m.interrupted() || t.recovering(m) {
 			interrupted = append(interrupted, t)
 		} else if t.phase == gathered && now.Sub(t.endedAt) >= soonestCall { // Their reports may be just behind.
-			overtaken = giveWay(interrupted, at(window).closed, at)
+			overtaken = giveWay(interrupted, m.closed, at)
 		}
 	}
 	all.proposeSets(head, overtaken)
@@ -202,12 +203,12 @@ func (all *liveTallies) sheds(head *state.Head, t *tally) bool {
 	return t.shed
 }
 
-// giveWay shortens the wait of the windows that an outage interrupted, since one that closed at a later time is ready.
+// giveWay shortens the wait of the windows that an outage interrupted, or that wait for the return from it, since one that closed at a later time is ready.
 // Those that the outage has left little time, and that still wait for their turnout, are deferred: it returns the last, or 0.
 func giveWay(interrupted []*tally, laterClose time.Time, at func(window int64) moment) (deferred int64) {
 	for _, t := range interrupted {
 		m := at(t.key.Window)
-		hadItsChance := !later(t.turnedOutAt, t.calledAt).Before(m.start) && m.now.Sub(m.resumed) >= longPatience
+		hadItsChance := m.interrupted() && !later(t.turnedOutAt, t.calledAt).Before(m.start) && m.now.Sub(m.resumed) >= longPatience
 		heldLongEnough := !m.pressed() && m.now.Sub(laterClose) >= longPatience+soonestCall
 		if t.phase == gathering && (hadItsChance || heldLongEnough) {
 			t.phase, t.endedAt = gathered, m.now

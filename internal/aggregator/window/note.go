@@ -151,7 +151,8 @@ func pack(rule *fdr.Rule, pick reports.Pick, counted uint64, v fdr.View) packedV
 
 // roundPlentiful rounds a storm's strongest candidates down to the strengths that readers get, which saves their fine parts.
 // It takes only lines that reach [fdr.Rule.Plenty] for their own number. Those alert whatever other committees say, and the rule then
-// only counts them, so the set stays the same to the bit. A line that reaches a clear fault's level still does.
+// only counts them, so the set stays the same to the bit.
+// And it takes only clear faults, which stay so. A view that comes after the set may add just a few of its lines, and a weak one then needs every bit.
 func roundPlentiful(rule *fdr.Rule, levels []fdr.LogE) {
 	if len(levels) < fdr.ManyOutliers {
 		return
@@ -168,12 +169,10 @@ func roundPlentiful(rule *fdr.Rule, levels []fdr.LogE) {
 	if reaching == 0 {
 		return
 	}
-	least, clear := lowestLevels[from], rule.Clear().LogE()
+	clear := rule.Clear().LogE()
+	least := max(lowestLevels[from], clear)
 	for i, level := range levels {
-		rounded := lowestLevels[strength[level]]
-		if level >= clear {
-			rounded = max(rounded, clear)
-		}
+		rounded := max(lowestLevels[strength[level]], clear)
 		if level < least {
 			rounded = level
 		}

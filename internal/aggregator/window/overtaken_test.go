@@ -34,3 +34,24 @@ func TestAWindowThatClosedJustBeforeAnOutageEndedIsNotDeferredForALaterOne(t *te
 		}
 	}
 }
+
+// Most collectors have no report on the first window after an outage, and report on all later ones.
+func TestAThinWindowJustAfterAnOutageHoldsNoLaterOneThatIsReady(t *testing.T) {
+	t.Parallel()
+	scenarioOn(t, wire.Schedule{Window: time.Second}, 0, func(t *testing.T, r *rig) {
+		r.at(-time.Second/2, func() { r.elect(0) })
+		r.at(4500*time.Millisecond, func() { r.elect(2) })
+		thin := r.window + 5
+		for ; r.window <= thin+4; r.window++ {
+			for i := range seats * committees {
+				if r.window != thin || i%seats < need-1 {
+					r.send(i/seats, i%seats, 0, normal)
+				}
+			}
+		}
+		r.window = thin + 1
+		if got := r.result(); got.took > 3*time.Second {
+			t.Errorf("the next window is %v", got)
+		}
+	})
+}

@@ -83,3 +83,6 @@ func (c *Chains) Sets(chain Chain) func(yield func(uint32) bool) {
 
 // Links returns how many it has, of eight bytes each.
 func (c *Chains) Links() int { return c.links.Len() }
+
+// Size returns how many bytes it takes.
+func (c *Chains) Size() int { return 4*cap(c.of) + 8*c.Links() }

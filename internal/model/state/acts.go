@@ -144,17 +144,24 @@ func (s *Store) HasRecorded(key uint64) bool {
 }
 
 // Activity returns up to limit events that people caused, from before a sequence number, newest first.
-func (s *Store) Activity(before uint64, limit int) ([]incident.Event, error) {
-	return view(s, func(r raftlog.Reader) (events []incident.Event, err error) {
+// It returns fewer if they are long, and says whether there are more.
+func (s *Store) Activity(before uint64, limit int) (_ []incident.Event, more bool, _ error) {
+	events, err := view(s, func(r raftlog.Reader) (events []incident.Event, err error) {
+		size := 0
 		scanErr := keptItems(r, streamEvents, 0, before, true, func(_ uint64, value []byte) bool {
 			if !bytes.Contains(value, []byte(`"by":"`)) { // Most are the windows' doing, and need no decoding.
 				return true
 			}
+			more = len(events) == limit || size >= eventPageBytes
+			if more {
+				return false
+			}
 			var event incident.Event
 			err = decodeRow(value, &event)
-			events = append(events, event)
-			return err == nil && len(events) < limit
+			events, size = append(events, event), size+len(value)
+			return err == nil
 		})
 		return events, errors.Join(scanErr, err)
 	})
+	return events, more, err
 }

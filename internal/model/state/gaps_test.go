@@ -95,7 +95,7 @@ func TestAGapCostsNoReadOfWhatIsAroundIt(t *testing.T) {
 				}
 			}
 		}
-		if acts, err := without(events, 20, 30).Activity(math.MaxUint64, 1000); err != nil || len(acts) != 80 {
+		if acts, _, err := without(events, 20, 30).Activity(math.MaxUint64, 1000); err != nil || len(acts) != 80 {
 			t.Errorf("%d acts are left: %v", len(acts), err)
 		}
 	}

@@ -54,18 +54,22 @@ func (s *Store) OpeningEvidence(id incident.ID) ([]LineEvidence, error) {
 	})
 }
 
-// Events returns up to limit events that follow a sequence number, in order.
+// eventPageBytes ends a page of events early, since each may have a note or a list of names of 4 kB.
+const eventPageBytes = 1 << 20
+
+// Events returns up to limit events that follow a sequence number, in order. It returns fewer if they are long.
 // Numbers may be missing before the oldest that is kept, and where a restore skipped them.
 func (s *Store) Events(after uint64, limit int) ([]incident.Event, error) {
 	if after >= math.MaxUint64-1 || limit <= 0 {
 		return nil, nil
 	}
 	return view(s, func(r raftlog.Reader) (events []incident.Event, err error) {
+		size := 0
 		scanErr := r.Items(streamEvents, after+1, math.MaxUint64, false, func(_ uint64, value []byte) bool {
 			var event incident.Event
 			err = decodeRow(value, &event)
-			events = append(events, event)
-			return err == nil && len(events) < limit
+			events, size = append(events, event), size+len(value)
+			return err == nil && len(events) < limit && size < eventPageBytes
 		})
 		return events, errors.Join(scanErr, err)
 	})

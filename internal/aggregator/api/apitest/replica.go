@@ -36,6 +36,7 @@ const (
 	Paused               // takes requests, and never answers
 	Forgetful            // commits a change, but loses the answer
 	Slow                 // passes a barrier only as its caller stops waiting
+	Stopping             // commits a change, and can then read nothing, as when its disk has just filled
 )
 
 // evidenceWindows is how many windows' reports a replica holds.
@@ -58,6 +59,7 @@ type Replica struct {
 	server    *http.Server
 	signOn    *signon.Provider
 	condition atomic.Int32
+	stopped   atomic.Bool
 	applied   int // under the cluster's lock
 	onAppend  func()
 
@@ -69,6 +71,9 @@ type Replica struct {
 func newReplica(c *Cluster, index int) *Replica {
 	r := &Replica{cluster: c, index: index, disk: statetest.NewDisk()}
 	r.store = state.NewStore(func(read func(raftlog.Reader) error) error {
+		if r.stopped.Load() {
+			return raftlog.ErrStopped
+		}
 		r.mu.RLock()
 		defer r.mu.RUnlock()
 		return read(r.disk)
@@ -189,6 +194,7 @@ func (r *Replica) Submit(ctx context.Context, command state.Command) ([]byte, er
 		return nil, err
 	}
 	result, err := r.cluster.submit(command)
+	r.stopped.Store(r.Condition() == Stopping)
 	if r.Condition() == Forgetful {
 		return nil, raftlog.ErrOutcomeUnknown
 	}
