@@ -82,7 +82,7 @@ Taking overlaps with the wait for the slower owners. It leaves out TLS and the k
 
 - The leader holds two bytes a line from a storm's first views until its set, and not one during the rank. Its views take about one less.
 - A weak storm takes the leader about 60 ms more in all, beside 11 MB less to receive.
-- A view that comes after the set is rounded in the same way. If its strongest lines are then not all alerts or in doubt, a weak late alert within an eighth of its threshold can be lost. That needs an earlier view which showed no such storm. It was not measured. Rounding never takes a line under a clear fault's level.
+- A view that comes after the set is rounded in the same way. If its strongest lines are then not all alerts or in doubt, a weak late alert within an eighth of its threshold can be lost. That needs an earlier view which showed no such storm. [Only clear faults are rounded now](bugs/rounded-view-loses-late-alert.md).
 - The protocols are `quorvet-peer/7` and `quorvet-log/5`. Nothing that is stored has changed.
 
 `TestAStormThatIsSlowForEveryLeaderCostsOneElection` needs sets that are overdue. With links of 40 µs a byte they took 3.95 to 4.17 s, and now took 2.38, so nobody stood aside. Its links now take 70 µs, and its sets 4.16 s. Somebody who did not write the change checked that.

@@ -11,4 +11,4 @@ Case: `api-inventory-pages-exhaust-memory`. A tester found it during this round,
 **Test.** `TestAPageOfLinesWithLongLabelsIsShort`.
 
 **Cost.** Such lists take more requests, and the pages of a small inventory now take turns too.
-Pages of incidents and events are still bounded only by their items, whose notes may have 4 kB each.
+[Pages of events](long-events-and-silences.md) followed. Those of incidents are still bounded only by their items, whose notes may have 4 kB each.

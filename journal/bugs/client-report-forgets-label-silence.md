@@ -10,4 +10,4 @@ A tester found it by asking for one report before and after a retirement.
 
 **Test.** `TestRetiringALineOrPuttingItBackChangesNoReportOfThePast`.
 
-**Cost.** One look-up by name for each retired id, in a report on a period with silences by label. By reading, a line that is renamed still loses that time.
+**Cost.** One look-up by name for each retired id, in a report on a period with silences by label. A line that is renamed was thought to lose that time still. It does not, since its labels are shelved after the new line has its claim: `TestRenamingALineChangesNoReportOfThePast`.

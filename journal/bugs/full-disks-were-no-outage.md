@@ -11,6 +11,6 @@ An edit that is refused for room gets 503. Any other failure of a change that is
 
 **What the first fix broke.** It counted from the last commit, which between windows of 40 s is always old. So a stall of 7 s held a list for 275 s beside a dead committee (`vc-short-stall-is-an-outage`). Aggregators now count from the close of the window that waits, if that is later. `TestAShortStallBetweenLongWindowsIsNoOutage` shows it.
 
-**Test.** `TestACommitteeThatIsCutOffThroughFullOrStalledDisksLosesNoFault` recorded 133 of 200 faults before. `TestCollectorsTakeFullDisksForAnOutage`, and the refusal in `TestDisksThatFillTogetherPageAndThenHoldWindowsWithNoLoss`, failed too. The 504 after a stopped log has no test of its own.
+**Test.** `TestACommitteeThatIsCutOffThroughFullOrStalledDisksLosesNoFault` recorded 133 of 200 faults before. `TestCollectorsTakeFullDisksForAnOutage`, and the refusal in `TestDisksThatFillTogetherPageAndThenHoldWindowsWithNoLoss`, failed too. `TestANoteWhoseAnswerCannotBeReadHasAnUnknownOutcome` has the 504 after a stopped log.
 
 **Cost.** The windows of a stall of 20 s or more are missed ones, whose lists wait up to 5 minutes for absent collectors.
