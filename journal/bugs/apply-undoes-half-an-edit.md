@@ -6,7 +6,7 @@
 
 **Cause.** A list named no lines to the guard, which therefore compared it with no edit. And the log forgets edits that no position can precede, though a repeat looks back to its first try.
 
-**Fix.** A list now has keys for what it changes, as a put has. If any edit since its first try has set the same aspect of such a line, it is refused with 409. Addresses are left to the newer edit instead. A repeated put is refused if the edits since its first try may be forgotten, and a list once that try is 5 minutes old.
+**Fix.** A list now has keys for what it changes, as a put has. If any edit since its first try has set the same aspect of such a line, it is refused with 409. Addresses are left to the newer edit instead. A repeated put is refused if the edits since its first try may be forgotten, and a list if that try is 5 minutes old and any edit has followed.
 
 | option | why not |
 | --- | --- |

@@ -146,3 +146,19 @@ func TestARepeatIsRefusedOnceTheNewerEditsAreForgotten(t *testing.T) {
 		t.Errorf("%d repeats were refused, and a list gave %v", refused, err)
 	}
 }
+
+// Windows pass quickly after an outage or a restore.
+func TestAnOldListIsAppliedIfNoEditHasFollowedIt(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, 14, 7)
+	d.cluster = guardedDesk{d}
+	first := d.store.Position()
+	for range 40 {
+		head := d.store.Head()
+		d.replica.Must(t, state.NewDecide(head.Last+1, head.Current.Number, nil, nil, nil, 0), &state.AppendRecord{Window: head.Last + 1})
+	}
+	must.Do(d.applyAsAClient(first, client.ChangeRequest{Lines: []byte("line\nline-0\n"), AcceptRisks: true}))
+	if left := d.store.Head().Newest().Inventory.Count(); left != 1 {
+		t.Errorf("%d lines are left", left)
+	}
+}

@@ -78,18 +78,20 @@ func editsAfter(r raftlog.Reader, count, leastSeen uint64) (newer Newer, unread 
 }
 
 // SinceListWasSent serves a request that has a position, and the whole list of lines. It returns every edit since its first try,
-// and a context in which the guard keeps newer edits' facts from it, as from a repeat. Its 5 minutes count from that try.
+// and a context in which the guard keeps newer edits' facts from it, as from a repeat.
 func (s *Store) SinceListWasSent(ctx context.Context) (context.Context, Newer, error) {
 	seen, _ := PositionFrom(ctx)
 	first, repeat := ctx.Value(firstTryKey{}).(Position)
 	if !repeat {
 		first = seen
 	}
-	if s.Head().outlived(first) {
-		return ctx, Newer{}, ErrFirstTryTooOld
-	}
-	seen.Window = min(seen.Window, first.Window)
 	newer, err := view(s, func(r raftlog.Reader) (Newer, error) { return editsAfter(r, min(seen.Command, first.Command), 0) })
+	switch {
+	case !s.Head().outlived(first):
+		seen.Window = min(seen.Window, first.Window) // The log keeps the newer edits only for so long.
+	case len(newer.keys) > 0:
+		err = cmp.Or(err, error(ErrFirstTryTooOld))
+	}
 	return WithFirstTry(WithPosition(ctx, seen), first), newer, err
 }
 
