@@ -15,4 +15,11 @@
 
 **Test.** `TestAStormInALateViewCostsNoWeakLineItsLateAlert` failed before.
 
-**Cost.** Half a byte for each weak line of a storm that was rounded before.
+**Cost.** Half a byte for each weak line of a storm that was rounded before. `BenchmarkLargeLeader` has 20 million lines, and ran three times in turn on 8 cores.
+
+| a varied storm on every line | before | now |
+| --- | --- | --- |
+| Views, MB | 34.2 | 38.4 |
+| Taking and ranking them, ms | 178, 178, 172 | 199, 193, 173 |
+
+A calm window and a weak storm have the same bytes as before.
