@@ -39,10 +39,10 @@ func (o *Planner) commitChange(ctx context.Context, head *state.Head, wanted int
 func (o *Planner) overtakeOlder(ctx context.Context) error {
 	now := state.WithPosition(ctx, o.store.Position())
 	_, err := o.cluster.Submit(now, &state.Touch{Topic: new(state.Stage).Kind()})
-	if errors.Is(err, state.ErrOvertaken) { // Another change has just done that.
+	if err == nil || errors.Is(err, state.ErrOvertaken) { // Another change has just done that.
 		return nil
 	}
-	return err
+	return errors.New("the list is applied, but an older request might still undo it: " + err.Error()) // Its own kind could say that nothing was changed.
 }
 
 // orderList returns the keys of a list, and the context to commit it in. A request with no position needs none.
