@@ -145,3 +145,15 @@ func TestASilencesListFollowsItsLinesByTheirNames(t *testing.T) {
 		}
 	}
 }
+
+func TestAPortWhosePauseOutlastsAStormsRepairDoesNotPageAgain(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.play(3, seen{clear: span(0, 10*node)})
+	for range 60 {
+		w := s.record(seen{blind: span(0, port)})
+		w.Paused = func(asked lineset.Set) lineset.Set { return asked }
+		s.step(w)
+	}
+	s.play(30, seen{})
+	s.expectPages(1)
+}

@@ -5,9 +5,9 @@ import "github.com/quorvet/quorvet/internal/model/lineset"
 // A line joins its incident as of the window in which it is placed. If it turns out to have failed earlier, and has no
 // page, it gets its true onset. Scattered lines keep theirs, since they count towards a surge as they show.
 
-// mayBeBackdated reports whether an incident is a place's ticket, or a rule's page that has yet to ring.
+// mayBeBackdated reports whether an incident is a place's ticket, or a rule's page, whose lines count for their place.
 func (t *Tracker) mayBeBackdated(c *tracked) bool {
-	small := c.Severity != Critical && (c.Ruled || c.Lines < t.policy.PageLines)
+	small := c.Ruled || c.Severity != Critical && c.Lines < t.policy.PageLines
 	return c.Kind == Fault && small && !c.Scattered && c.site.tier > tierLine
 }
 
@@ -39,7 +39,7 @@ func (t *Tracker) backdateUncovered() {
 		return
 	}
 	for _, c := range t.cases {
-		if c.before == nil || !t.mayBeBackdated(c) {
+		if c.before == nil || c.Severity == Critical || !t.mayBeBackdated(c) { // A page must see them as news.
 			continue
 		}
 		for _, p := range c.parts(t.window-1, t.uncovered.Word) {
@@ -55,7 +55,7 @@ func (t *Tracker) backdate(lines lineset.Mask, from, through int64) (some bool) 
 		return false
 	}
 	for _, c := range t.cases {
-		if !t.mayBeBackdated(c) {
+		if unjudged := c.Severity == Critical && c.before != nil; unjudged || !t.mayBeBackdated(c) {
 			continue
 		}
 		for _, p := range c.parts(max(t.source, from-1), lines) {

@@ -104,7 +104,7 @@ func (t *Tracker) resumePaused() {
 
 // pausedRemnants estimates how many of the last lines of each spent page are blind only because they have just been repaired.
 // Those are about to leave, and need no tickets. That holds only while most of the lines that have alerted of late are gone,
-// or a few that keep failing could keep the page open for good.
+// if any have, since a pause can outlast Memory. Otherwise a few that keep failing could keep the page open for good.
 func (t *Tracker) pausedRemnants(paused func(lineset.Set) lineset.Set) map[*tracked]int {
 	if paused == nil {
 		return nil
@@ -118,7 +118,7 @@ func (t *Tracker) pausedRemnants(paused func(lineset.Set) lineset.Set) map[*trac
 			continue
 		}
 		left := c.count(alerted)
-		if justRepaired := c.ever.CountIn(alerted)-left >= max(1, left); justRepaired {
+		if justRepaired := c.ever.CountIn(alerted)-left >= left; justRepaired {
 			blind[c] = LinesOf(c.cohorts).In(t.history.dark)
 			asked = asked.Union(sampleOf(blind[c], each))
 		}
