@@ -20,9 +20,38 @@
 | Letting any blind port wait for its node's fault | A port that went dark 3 minutes later had no page, and two random tests failed. Kept to one moment, it only moved the needless page to another story, so it was undone. |
 | Counting lines that were moved out of a page | A day of single moves added up to ten in a node, and paged. They failed with their former place, so they are left out while its page goes on. |
 
+Two mistakes of this change were found by the judge. The log gives a line the latest onset that it has stored, so a backdated one was lost with the leader: the later cohort is now forgotten. And a page with two lines of its own stayed open after the rule's lines that made its ten were repaired.
+
+## Results
+
+The judge now excuses no failure. On the unused seeds 800,000 to 809,999, at 95e2dc20, **19 stories of 10,000 failed, so the tracker still does not pass.** It was 85 on other seeds before, and that gain includes the work on power cuts. Of 18 shrunk stories that were replayed, b84e5594 fails 17 too.
+
+| of the 19 | stories |
+| --- | --- |
+| Fixed since. The 10,000 were not run again. | 4 |
+| [Known issues](../docs/known-issues.md#pages-that-come-late-or-never) | 11 |
+| Not settled: the judge may be too strict | 4 |
+
+Those four are below. In the first, ten blind lines that no silence covers must page. In the last, the port would page again without the rule too.
+
+    cut n0/p0/16-31; wait 1; silence n0/p0/16-31 60; dark n0/p0
+    schools; power n0/p0-1 0 0; cut n0/p0-1/8-15; repair n0/p0-1; spare n0/p0 12 18; wait 45; cut n0/p0/16-21
+    splitters; silence n0/p1 60; wait 4; move n0/p0/10-13; cut n0/p0-1/16-23; wait 47; wait 10; cut n0/p0-1/10-13
+    splitters; cut n0/p0/0-7; wait 1; cut n0/p0/10-13; repair n0/p0/0-7; wait 45; cut n0/p0/16-23
+
+Other seeds gave two more that are not settled:
+
+    cut n1/p0-1/0-7; repair n1/p1/0; silence n0-3/p0-1 5; move n1/p0/0-7
+    schools; cut n0/p1/24-27; cut n0/p2/16-23; wait 1; cut n0/p1/8-15; wait 1; retire n0/p2/16-23; silence n0 30; norules
+
+`lab/incidents` gave the same counts before and after the main step, for `race --hours 40` and `night --off 0.1 --spread 1.5,3`, with 50,000 lines and the seed 7.
+
+Three expectations changed, each after a review. `TestARuleTakesNoLineThatAPlaceNeedsForItsPage` now has the rule's page go on. The judge lets a firing page stay quiet for under 5% of its lines, and takes "half" to be of ten at least.
+`TestStoriesThatOnceFailedPass` replaces the judge's known issues that were fixed, and `TestCausesWhoseKnownIssuesAreElsewhereStillShow`. `TestARulesPageGoesOnThoughItsPortNeedsItsLines` replaces `TestKnownIssueARulesPageEndsWhenItsPortNeedsItsLines`, and `TestScatteredFaultsHideNoLinesOfAPortFromALabelsRule` the other known issue of rules.
+
 ## What it costs
 
-Old (b84e5594) and new in turn, three runs each, on a machine that ran nothing else. There are 2 million lines. All changes of the first two benchmarks had the same checksum.
+Old (b84e5594) and the main step in turn, three runs each, on a machine that ran nothing else. There are 2 million lines. All changes of the first two benchmarks had the same checksum.
 
 | slowest window, in ms | before | after |
 | --- | --- | --- |

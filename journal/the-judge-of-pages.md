@@ -13,7 +13,7 @@
 ## Results
 
 On the seeds 300,000 to 309,999, at 26f87411, 85 stories of 10,000 failed. **So the tracker does not pass.** Six of those fitted no cause that was known by then, and each became a known issue. Expect about as many more from the next 10,000.
-The seeds 0 to 299, which CI plays, have no failure.
+[Most of what follows has been fixed since](judge-what-stands.md#results). The seeds 0 to 299, which CI plays, have no failure.
 
 All runs together found 27 new causes. These eleven hide an outage or delay its page:
 

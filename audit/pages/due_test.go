@@ -75,7 +75,7 @@ func (j *judge) followDebts() {
 	for n, s := range m.lines {
 		d, was := &j.debts[n], before.lines[n]
 		d.followTrouble(j.now, s, was)
-		if m.delivery != missed || s.condition.alerts() {
+		if m.delivery != missed || s.alerts() {
 			d.lastSeenOff = s.condition == off
 		}
 		if d.onset == j.now && s.condition == faulty {

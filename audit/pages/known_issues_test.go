@@ -27,3 +27,39 @@ func TestKnownIssueARulePagesAfterASilenceForALineThatIsOnlyBlind(t *testing.T) 
 func TestKnownIssueLinesThatPagedAsFoundAfterwardsCountAgainForTheirPort(t *testing.T) {
 	shows(t, ringsTwice, "late 12; cut n0/p1/0-7; cut n0/p0/10-13; wait 1; repair n0/p0/10-13; wait 18; cut n0/p1/16-21")
 }
+
+func TestKnownIssueFaultsThatHaveGoneBlindMayNotMakeTenWithOthers(t *testing.T) {
+	shows(t, placeUnpaged, "cut n0/p0-1/8-15; wait 22; dark n0/p0-1; wait 8; repair n0/p0; cut n0/p0/16-23")
+}
+
+func TestKnownIssueBlindLinesThatGrowToTenBesideTheirPortsFaultHaveNoPage(t *testing.T) {
+	shows(t, placeUnpaged, "dark n0/p0/0-7; cut n0/p0/16-31; wait 35; dark n0/p0")
+}
+
+func TestKnownIssueRepairedLinesOfARulesPageDoNotCountForTheirPort(t *testing.T) {
+	shows(t, ruleRemoves, "splitters; cut n0/p0/16-23; wait 1; norules; wait 35; repair n0/p0; cut n0/p0/8-15")
+}
+
+func TestKnownIssueASplitterThatFailsSoonAfterOtherLinesOfAPageHasNoPage(t *testing.T) {
+	shows(t, ruleUnpaged, "splitters; cut n0/p0; cut n0/p1/0-7; wait 23; repair n0/p0/0-7; wait 8; cut n0/p0/0-7; wait 8; cut n0/p1/16-23")
+}
+
+func TestKnownIssueANodeThatReturnsWithItsRecoveringRegionDoesNotRingAgain(t *testing.T) {
+	shows(t, placeUnpaged, "cut n0-2; wait 1; repair n0; wait 35; repair n0-2; wait 10; cut n0-2")
+}
+
+func TestKnownIssueAPageNamesThePlaceOfMovedLinesAfterTheirRepair(t *testing.T) {
+	shows(t, outlasts, "cut n0/p1/10-13; cut n0/p1/16-23; move n0/p1/16-23; wait 2; repair n0/p1/16-23")
+}
+
+func TestKnownIssueLinesThatStayBehindAsTheirPageIsMovedRingAgain(t *testing.T) {
+	shows(t, ringsTwice, "cut n0/p1/16-31; cut n0/p0; move n0/p0; move n0/p1/16-21")
+}
+
+func TestKnownIssueTicketAfterCanAddABlindPage(t *testing.T) {
+	shows(t, holdDiffers, "hold 60; cut n0/p1/0; wait 1; dark n0/p1/0-7; dark n0/p0")
+}
+
+func TestKnownIssueLostGaspsOfABriefPowerCutPageIfAllAlertsAreLate(t *testing.T) {
+	shows(t, noReason, "late 12; wait 8; power n2 3 0; wait 1; repair n2")
+}
