@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | 5.5 | [Two lost polls after an outage](bugs/two-lost-polls-after-an-outage-alert.md) | 0 |
 | 3.6 | [A new daily cycle in a delay](bugs/cycles-steps-and-dips-confused.md), and 1.1 for a spike in a known one | About a quarter less, and a seventh |
-| 2.9 | Two windows of one line with the collectors' own probes | The same. It was not traced. |
+| 2.9 | Two windows of one line with the collectors' own probes | The same. Two members alerted as a swell of the line's queue ended, and not for lost probes. It was traced no further. |
 | 1.9 | [A deep dip at slow polls](bugs/cycles-steps-and-dips-confused.md) | 0 |
 
 ## Result
