@@ -8,6 +8,6 @@
 
 **Fix.** Any window that waits for the return from an outage gives way, 2.2 s after the close of a later one that is ready.
 
-**Test.** `TestAThinWindowJustAfterAnOutageHoldsNoLaterOneThatIsReady` took 8.7 s before.
+**Test.** `TestAThinWindowJustAfterAnOutageHoldsNoLaterOneThatIsReady` took 8.7 s before. In the case, the first full window now takes 2.2 s.
 
 **Cost.** Reports that come after that give late alerts, and not the set's. Windows of 10 s never overlap so.

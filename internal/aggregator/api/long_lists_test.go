@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/topology"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -94,4 +95,25 @@ func TestAPageOfLongEventsIsShort(t *testing.T) {
 		}
 		same(t, "the events", read, acts)
 	}
+}
+
+func TestKnownIssueAPageOfIncidentsWithLongNotesIsLong(t *testing.T) {
+	t.Parallel()
+	c := start(t, apitest.Options{Replicas: 1})
+	var faulty []uint32
+	for port := range uint32(20) {
+		faulty = append(faulty, 48*port)
+	}
+	for range 2 {
+		c.Decide(faulty, nil)
+	}
+	c.Track()
+	for id := range incident.ID(len(faulty)) {
+		for n := range 28 {
+			note := incident.Note{Stamp: incident.Stamp{By: "ops", At: c.Now()}, Text: fmt.Sprint(n, strings.Repeat("x", 4000))}
+			c.Commit(&state.AddNote{Incident: id + 1, Note: note})
+		}
+	}
+	size := len(newCaller(t, c, 0, principal.Reader).get(200, "/v1/incidents?limit=10000"))
+	knownbug.Shows(t, size > 2<<20, "the first page has %d bytes", size)
 }
