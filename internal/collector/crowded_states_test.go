@@ -46,6 +46,22 @@ func TestAStateThatWasPolledHoldsOnceItIsSentAfterItsStop(t *testing.T) {
 	})
 }
 
+// Its poller is in a crash loop. The last "up" must not hide a later cut.
+func TestAPolledStateThatFaltersBeforeItStopsIsBlind(t *testing.T) {
+	for _, before := range []string{"link,line=L0 up=1", "link,line=L0 up=0"} {
+		for polls := 2; polls < 6; polls++ {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBenchWith(t, "", assignment(0, names(0, 1)), rules{"link_up": {OnChange: true}})
+				playErrors(b, 25, "link,line=L0 up=1")
+				playErrors(b, 3, before)
+				playErrors(b, 6, "")
+				playErrors(b, polls, "link,line=L0 up=1")
+				wantLetters(t, playErrors(b, 60, ""), `.*\?{20}`)
+			})
+		}
+	}
+}
+
 func TestKnownIssueAPointWithTooManyTagsLeavesItsLineHealthy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, tags := newBench(t, "", assignment(0, names(0, 1))), ""

@@ -58,8 +58,8 @@ func (s *series) take(e *relayed.Entry, arrived time.Duration) {
 	switch {
 	case s.step > int64(longestRepeat) && !s.measured():
 		s.beats = 0
-	case s.polled() && s.step > stoppedPolls*before && before > 0 && !s.measured(): // It may be sent on change from now on.
-		s.beats = pollBeats / 2
+	case s.polled() && s.step > stoppedPolls*before && before > 0 && !s.repeats && !s.measured(): // It may be sent on change from now on.
+		s.beats = pollBeats - 1
 	case s.polled(), !s.repeats && !s.measured():
 	case s.keepsStep(before):
 		s.beats++
@@ -69,11 +69,6 @@ func (s *series) take(e *relayed.Entry, arrived time.Duration) {
 }
 
 func (s *series) keepsStep(before int64) bool { return max(s.step-before, before-s.step) <= s.step/8 }
-
-// comesAgain reports whether a series seems to be polled, given the date of its last sample and its step before that.
-func (s *series) comesAgain(at, before int64) bool {
-	return before > 0 && s.keepsStep(before) && s.values[s.newest()].at == at
-}
 
 // revive is for a replaced series whose labels are back in use. It may now replace its successor.
 func (s *series) revive(now second) { s.replaced, s.born = false, now }

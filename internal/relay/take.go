@@ -16,8 +16,8 @@ func (r *Relay) Ready() bool { return r.duty.Load() != nil && !r.stopped.Load() 
 // MostSeries implements feed.Large.
 func (*Relay) MostSeries() int { return mostSeries }
 
-// lateFrom is the age at which a sample is taken to have missed its window, which only the members know.
-const lateFrom = 3 * time.Second
+// lateFrom is the age at which a sample is taken to have missed its window, which only the members know. It is the usual window.
+const lateFrom = 10 * time.Second
 
 // Take implements feed.Sink. It judges no sample: that is for each member, by its own config and the cluster's clock.
 func (r *Relay) Take(samples []feed.Sample, _ bool, receipt *feed.Receipt) {
@@ -65,10 +65,8 @@ func (r *Relay) takeLocked(sample *feed.Sample, receipt *feed.Receipt, now time.
 		e.Value += r.bases[s]
 	}
 	s.heardInRun = true
-	mayBeState, step := receipt.Keep == nil && !s.polled(), s.step
-	changes := mayBeState && (s.count == 0 || s.holds(math.Float64bits(e.Value), e.Word) != 0)
 	r.passOnLocked(s, &e, now)
-	if changes && !s.comesAgain(e.At, step) {
+	if !s.polled() && !s.measured() { // It may be a state that nobody sends again. Even an unchanged value may not be on the disk yet.
 		receipt.Keep = receipt.Synced
 	}
 	r.logLocked(s, &e)

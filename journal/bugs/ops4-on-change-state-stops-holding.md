@@ -6,7 +6,8 @@
 
 **Cause.** Eight repeats on a beat show that a state is polled, and a change after its stop left that count as it was.
 
-**Fix.** Any sample after such a stop makes it hold, until it has shown its beat again. A relay does the same.
+**Fix.** A changed value after such a stop makes it hold, until it is repeated on its old beat. A relay does the same.
+At first any sample did. A poller that came back for a few polls and then died left its line healthy for good, as a tester showed (`v3f-stopped-state-poll-reads-healthy`; `TestAPolledStateThatFaltersBeforeItStopsIsBlind`).
 
 **Test.** `TestAStateThatWasPolledHoldsOnceItIsSentAfterItsStop`.
 

@@ -8,9 +8,12 @@ This is `tf-two-small-pollers-fall-behind` and `specs-full-disk-starves-promethe
 
 **Fix.** One rule, for each connection. If the disk has held it up, its samples have got later since, and a write has missed its window, that write gets 400 at once. A refusal counts as a wait.
 To count by address was tried. A poller with a backlog then seemed to fall behind, since another's samples were fresher.
-A relay waits only for a write with a new series, or with a changed value that does not come on a beat.
+A relay waits for any small whole number that it has not seen repeated 8 times on a beat.
 
-**Test.** `TestNoDiskPutsAPollerBehindAndAQuickOneConfirmsAll`. H7 was not run on a real relay.
+**What the first fix broke.** A tester found two faults on relays. It waited only for a changed value off its beat, so it told a poller to drop an evenly flapping link's change, or one that an earlier attempt had put in memory. The dead link then read healthy (`v3f-full-relay-drops-change-of-state`; `TestAWriteIsWaitedForUnlessItsSeriesHaveShownThatTheyArePolled`).
+And it took 3 s for a missed window, so it refused a script whose rounds took 8 s (`v3f-relay-refuses-idle-poller`). That is now 10 s, and only the case shows it. A relay does not know the window's length, so rounds of over 10 s still get 400 beside longer windows.
+
+**Test.** `TestNoDiskPutsAPollerBehindAndAQuickOneConfirmsAll`. H7 was not run on a real relay. It is still open for batches with small counters that never repeat.
 
 **Cost.** Such a poller drops those writes. They are tested, but a crash before their sync loses them. A backlog that is catching up is now confirmed, where it was refused.
 

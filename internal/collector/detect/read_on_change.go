@@ -281,8 +281,8 @@ func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness)
 	}
 	if gap := s.Time - last.Time; gap > int64(longestGuess) {
 		own.Repeats = 0
-	} else if o.stoppedBy(s.Time) { // It may be sent on change from now on, so it must show its beat again.
-		own.Repeats, own.EarlierGap = pollRepeats/2, 0
+	} else if o.stoppedBy(s.Time) && s.Value != last.Value { // It may be sent on change from now on. One repeat on its old beat says that it is not.
+		own.Repeats, own.EarlierGap = pollRepeats-1, own.Gap
 	} else if s.Value == last.Value && gap > 0 {
 		own.countRepeat(last, gap)
 	}
