@@ -42,6 +42,7 @@ func TestStoriesThatOnceFailedPass(t *testing.T) {
 		"outage 10 3; cut n2/p2/0-7; wait 35; cut n2/p0/16-21; outage 1 0",
 		"outage 12 3; cut n0/p2/0-3; wait 8; cut n0/p2/4-7; wait 10; failover; wait 17; cut n0/p0/16-23",
 		"splitters; cut n0/p2/10-13; wait 1; outage 40 0; cut n0/p0/16-23",
+		"splitters; cut n0/p0/16-23; wait 1; norules; wait 35; repair n0/p0; cut n0/p0/8-15",
 	} {
 		t.Run(text, func(t *testing.T) {
 			t.Parallel()

@@ -86,7 +86,7 @@ func (s side) countLent() {
 	if len(places) == 0 {
 		return
 	}
-	for _, p := range s.ruledParts(func(at int) uint64 { return s.history.faulty(at) | s.history.dark(at) }) {
+	for _, p := range s.ruledParts(all) { // As in a ticket, a line counts until it has left.
 		for _, tier := range []tier{tierPort, tierNode} {
 			wanted := p.Lines.Where(func(line uint32) bool {
 				at := s.topology.from(tier, line)

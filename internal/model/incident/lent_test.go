@@ -145,3 +145,18 @@ func TestOneLineKeepsNoPageOpenOnceTheRulesLinesThatMadeItsTenAreRepaired(t *tes
 		t.Errorf("%q", s.titles())
 	}
 }
+
+func TestAPortsPageCountsARulesLinesUntilTheyLeaveItsPage(t *testing.T) {
+	for name, c := range map[string]struct {
+		windows int
+		seen
+	}{"a blip": {2, seen{clear: span(8, 4)}}, "off": {45, seen{clear: span(8, 4), off: span(0, 6)}}} {
+		s, all := newCarrier(t, 10*node, "page: [{by: splitter, lines: 5}]"), seen{clear: append(span(0, 6), span(8, 4)...)}
+		s.play(2, seen{clear: span(0, 6)})
+		s.play(60, all)
+		s.play(c.windows, c.seen)
+		if s.play(5, all); len(s.saved) != 2 || s.pages() != 2 || s.saved[1].Flaps > 0 {
+			t.Errorf("%s: %d pages of %q", name, s.pages(), s.titles())
+		}
+	}
+}

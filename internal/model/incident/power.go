@@ -127,7 +127,11 @@ func (s side) housePowerCut(host *tracked, lines lineset.Set) {
 	first := lines.First()
 	if host == nil {
 		at := s.topology.widen(s.topology.holding(first), first, lines)
-		if host = s.find(at, func(c *tracked) bool { return s.admits(c) && c.Lines == 0 && !c.endedAsHangUps() }); host == nil {
+		host = s.find(at, func(c *tracked) bool {
+			onlyLostGasps := c.ever.Has(first) && c.count(s.history.off.lately.Word) == 0 // Its node was not polled for a while.
+			return s.admits(c) && (c.Lines == 0 || onlyLostGasps) && !c.endedAsHangUps()
+		})
+		if host == nil {
 			host = s.open(Power, s.topology.scope(at, first))
 		}
 	} else {

@@ -94,10 +94,16 @@ func (t *Tracker) releaseUnpolled(unpolled func(lineset.Set) lineset.Set) {
 	if unpolled == nil || t.history.deferred&1 != 0 {
 		return
 	}
+	wereOff := func(at int) uint64 { // Its lost gasps stay, or they would come back as new faults with the polls.
+		if lines := t.history.longDark(at); lines != 0 {
+			return lines &^ t.history.unseenSinceAlert(at)
+		}
+		return 0
+	}
 	var parts []part
 	for _, c := range t.cases {
 		if c.Kind == Power {
-			parts = append(parts, c.parts(math.MinInt64, t.history.longDark)...)
+			parts = append(parts, c.parts(math.MinInt64, wereOff)...)
 		}
 	}
 	nodes := t.topology.byTier(tierNode, linesOfParts(parts))

@@ -179,3 +179,18 @@ func TestAHoldAddsNoTicketsForAnEveningsLostGasps(t *testing.T) {
 		}
 	}
 }
+
+func TestLostGaspsDoNotPageAsTheirDarkNodeIsPolledAgain(t *testing.T) {
+	for _, dark := range []int{13, 16, 20, 23} {
+		s, cut := newScene(t, 10*node), powerCut(span(0, node), 1)
+		s.play(40, cut)
+		for range dark {
+			w := s.record(seen{blind: span(0, node)})
+			w.Unpolled = func(lines lineset.Set) lineset.Set { return lines }
+			s.step(w)
+		}
+		if s.play(100, cut); s.pages() != 1 || s.holder(cut.clear[0]).Kind != incident.Power {
+			t.Errorf("after %d dark windows: %q", dark, s.titles())
+		}
+	}
+}
