@@ -56,7 +56,6 @@ func (s *series) maySwing(m *metric) bool {
 		return false
 	}
 	if s.turnedBack(m) && !noReading(s.Reader.LastValue) { // It may have alerted on its way out, but no fault that stays comes back so.
-		t.Told = false
 		return true
 	}
 	peak, noise := signs[side]*float64(t.Peak), b.tripNoise(m)

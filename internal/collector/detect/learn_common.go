@@ -19,9 +19,6 @@ const (
 	// A finding that ties lines to their homes stands while it holds for keptShare of them.
 	keptShare = 0.45
 
-	// A metric that has stopped on over stoppedShare of its lines may be one that comes and goes.
-	stoppedShare = 0.1
-
 	// It takes outageLines for bursts that end together to be one outage.
 	outageLines = 3
 
@@ -65,8 +62,7 @@ type common struct {
 	resting   bool    // most of them stay near their anchors
 	homebound bool    // most of them, and enough, have stayed at their homes
 	bounded   bool    // nearly all of them, and enough, are on no random walk
-	// seldomStops says that at most stoppedShare of them, and one, are no longer sent.
-	seldomStops bool
+	stops     stops
 	// belowZero says that most are signals which run well below zero, so one that has only been 0 is dark.
 	belowZero bool
 	units
@@ -177,7 +173,7 @@ func (m *metric) advance() {
 	c.slow /= float64(max(lines, 1))
 	c.live, c.even = 2*live > lines, even > uneven
 	c.units = readings.units(m)
-	c.seldomStops = float64(stopped) <= 1+stoppedShare*float64(c.kinds.all)
+	c.stops = m.stops.next(stopped, c.kinds.all, c.latest)
 	c.belowZero = 2*below > nonzero
 	c.homebound = holdsFor(atHome, lines, 1-commonShare, m.homebound)
 	c.bounded = holdsFor(bounded, lines, boundedShare, m.bounded)

@@ -35,6 +35,8 @@ const (
 	stairTolerances = 0.4
 	// A trip has turned once it is back by a tolerance, and by turnShare of its depth.
 	turnShare = 0.1
+	// It is still on its way while it regains about returnSpeed tolerances in an hour.
+	returnSpeed = 0.25
 	// In a swing that is known, a jump is also over swingJumpShare of its depth.
 	swingJumpShare = 1.0 / 3
 )
@@ -55,6 +57,7 @@ type trip struct {
 	From      int64   // when it left home
 	Peak      float32 // as Away
 	Stairs    float32 // how much of its way it has made in steps
+	Still     float32 // seconds since its level last changed
 	Out, Back float32 // seconds in the middle of each way. Back is negative after a repair.
 	Alerted   bool
 	Jumps     uint8 // windows in a row that were far from the smoothed level. It stays at jumpWindows.
@@ -104,7 +107,7 @@ func (s *series) stair(m *metric, previous float64, elapsed time.Duration) float
 	return finite(b.fromHome(m) - m.tolerancesTo(previous, b.Home.Level))
 }
 
-// turnedBack reports whether a trip with no step is well on its way home again, and as gradually. A repair would have been a jump.
+// turnedBack reports whether a trip with no step is well on its way home again, as gradually, and has not stopped. A repair would have been a jump.
 func (s *series) turnedBack(m *metric) bool {
 	c := &s.Baseline.Home.Cycle
 	t, peak := &c.Trip, math.Abs(float64(c.Trip.Peak))
@@ -113,7 +116,7 @@ func (s *series) turnedBack(m *metric) bool {
 	if daily := max(c.Habits.Slight.depth(), c.Habits.Marked.depth(), float64(c.Swings[c.side()].Peak)); peak > 1.5*daily {
 		turn += daily // So much may come and go on top of a decay.
 	}
-	turned := peak-math.Abs(float64(c.Away)) > turn
+	turned := peak-math.Abs(float64(c.Away)) > turn && signs[c.side()]*float64(c.Slow-c.Away) > returnSpeed
 	stillOut := signs[c.side()]*(s.Baseline.Last-s.Baseline.Level) > 0 // Or its baseline has kept up, and this is another departure.
 	return smooth && turned && stillOut && s.inTime(m)
 }
@@ -184,7 +187,8 @@ func (s *series) followCycle(m *metric, previous float64, elapsed time.Duration)
 	side := c.side()
 	t, sign := &c.Trip, float32(signs[side])
 	away, peak := sign*c.Away, sign*t.Peak
-	if withheld := s.Fault.Probation > 0 && t.Alerted && !t.Told; away < max(tripBegins, peak/4) && !withheld {
+	withheld := s.Fault.Probation > 0 && t.Alerted && (!t.Told || s.turnedBack(m))
+	if away < max(tripBegins, peak/4) && !withheld {
 		cameBackSmoothly := t.Back >= float32((smoothLeg - watched/2).Seconds())
 		switch smooth := t.leftSmoothly() && cameBackSmoothly; {
 		case t.Strayed || t.Rest:
@@ -203,7 +207,11 @@ func (s *series) followCycle(m *metric, previous float64, elapsed time.Duration)
 	if peak == 0 {
 		t.From, t.Late = now, c.Record.spansADay()
 	}
-	t.Stairs += s.stair(m, previous, watched)
+	t.Still += float32(watched.Seconds())
+	if b.Last != previous { // A cache shows at once all that has changed since its last refresh.
+		t.Stairs += s.stair(m, previous, time.Duration(t.Still)*time.Second)
+		t.Still = 0
+	}
 	t.Peak, t.Alerted = sign*max(peak, away), t.Alerted || s.faulty()
 	if max(peak, away) < tripCounts { // So the last quarter of a deep swing's way back is no swing of its own.
 		t.Out += float32(elapsed.Seconds())

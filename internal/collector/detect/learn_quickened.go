@@ -24,12 +24,12 @@ func (s *series) relearn(m *metric) {
 func (s *series) healthyRates(m *metric) healthyRates {
 	b, y := &s.Baseline, s.lastReference(m)
 	rates := healthyRates{Until: s.Reader.LastTime}
-	if most := b.Most + 2*max(y.bound, y.harm[high]+y.least); slices.Contains(m.sides, high) && most < MaxValue {
+	if most := max(b.Most, b.Last) + 2*max(y.bound, y.harm[high]+y.least); slices.Contains(m.sides, high) && most < MaxValue {
 		rates.Most = most
 	}
 	steady := max(m.use, b.Sessions.Use) == steadyUse && b.Noise < erraticAt*b.Level
 	if steady && s.traffic(m) {
-		rates.Least = b.Least
+		rates.Least = min(b.Least, b.Last) // At slow polls, a baseline lags far behind the evening.
 	}
 	return rates
 }

@@ -51,3 +51,26 @@ func TestAFaultThatBeginsAsPollsQuickenIsNotLearnt(t *testing.T) {
 		}
 	}
 }
+
+func TestTrafficThatEbbsAsPollsQuickenIsHealthy(t *testing.T) {
+	t.Parallel()
+	const quickFrom = 15 * 3600
+	b, totals := newBench(t, 12, Config{}), make([]float64, 12)
+	b.metric = "ifHCInOctets"
+	s := func(line, second int) float64 {
+		if second%60 != 0 {
+			return noSample
+		}
+		totals[line] += math.Round(6e7 * (1 + 0.04*b.random.NormFloat64()) * (1 + 0.85*math.Sin(2*math.Pi*float64(second)/86400)))
+		if second%900 != 0 && second < quickFrom {
+			return noSample
+		}
+		return totals[line]
+	}
+	b.alertsOf(quickFrom/10+360, s)
+	for line := range b.Lines() {
+		if _, own, _ := b.view(b.index[line].refs[0]); own.Reader.Earlier.Until != 0 {
+			t.Errorf("line %d is held to %+v", line, own.Reader.Earlier)
+		}
+	}
+}

@@ -75,3 +75,20 @@ func TestAnUndeclaredGaugeThatComesAndGoesBlindsNoLine(t *testing.T) {
 	}
 	b.wantHealthyBeside(400, "call_quality", inCall)
 }
+
+func TestAGaugeThatComesAndGoesOnAFewLinesBlindsThemOnlyOnce(t *testing.T) {
+	t.Parallel()
+	for _, callers := range []int{2, 3, 6} {
+		b := newBench(t, 20, Config{})
+		inCall := func(line, second int) float64 {
+			if line >= callers || (second+500*line)%1500 >= 1000 {
+				return noSample
+			}
+			return 4 + 0.01*b.random.NormFloat64()
+		}
+		for range 160 {
+			b.pollBeside("call_quality", inCall)
+		}
+		b.wantHealthyBeside(600, "call_quality", inCall)
+	}
+}

@@ -18,8 +18,29 @@ func (s *series) lapsed(m *metric, end int64) bool {
 func (s *series) stoppedAlone(m *metric, o *binding, end int64) bool {
 	plainGauge := m.config.Measures == "" && !m.declared && !s.Reader.Counter
 	late := float32(end-s.Reader.LastTime) > stoppedPolls*s.Reader.Interval
-	return plainGauge && late && m.seldomStops && s.vanished(m, o, end)
+	return plainGauge && late && m.stops.rare(end) && s.vanished(m, o, end)
 }
+
+// A metric comes and goes if it has stopped on one line and over stoppedShare of the rest, within a day.
+// Under fewestToCount lines cannot show that, so there it takes only one that comes back.
+const stoppedShare, fewestToCount = 0.1, 10
+
+// stops follows how many of a metric's series are not sent.
+type stops struct {
+	stopped int
+	usualAt int64 // when they last came and went, or 0
+}
+
+func (s stops) next(stopped, all int, now int64) stops {
+	many, cameBack := float64(stopped) > 1+stoppedShare*float64(all), stopped < s.stopped
+	if many || cameBack && all < fewestToCount {
+		s.usualAt = now
+	}
+	s.stopped = stopped
+	return s
+}
+
+func (s stops) rare(now int64) bool { return s.usualAt == 0 || now-s.usualAt > int64(oneDay) }
 
 // Expects reports whether a metric is due, or else optional. The test need not have met it.
 func (d *Detector) Expects(name string) (due, optional bool) {
