@@ -59,3 +59,22 @@ func TestANewLeaderDoesNotSendAnEndAgainThatIsYetToSettle(t *testing.T) {
 		})
 	})
 }
+
+func TestAnEndIsNotSentAgainBesideALaterPageOfItsGroup(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(3, port...)
+		c.Must(t, acknowledgement(1))
+		time.Sleep(12 * time.Second)
+		m.silencePages()
+		c.Play(30)
+		c.Play(3, port...)
+		m.expireSilences()
+		c.Play(20, port...)
+		m.expectOpen(t, secondPage, "QuorvetFault warning 1 2")
+		m.with(func() {
+			if ends := of("critical", m.ends); len(ends) != 1 {
+				t.Errorf("it was sent the ends %q", ends)
+			}
+		})
+	})
+}
