@@ -157,3 +157,15 @@ func TestAPortWhosePauseOutlastsAStormsRepairDoesNotPageAgain(t *testing.T) {
 	s.play(30, seen{})
 	s.expectPages(1)
 }
+
+func TestModemsThatAlertAndGoBlindOneByOneDoNotAddUpToAPage(t *testing.T) {
+	s := newScene(t, 10*node)
+	var gone []uint32
+	for n := range 14 {
+		next := span(n%4*port+n/4, 1)
+		s.play(2, seen{clear: next, blind: gone})
+		gone = append(gone, next...)
+	}
+	s.play(20, seen{blind: gone})
+	s.expectPages(0)
+}

@@ -157,7 +157,12 @@ func (s side) fullestSpan(parts []part) (first int64, most lineset.Set) {
 			continue
 		}
 		ports := s.topology.byHolder(lines)
-		lines = lines.Where(func(line uint32) bool { return ports[s.topology.holding(line)].Len() >= 3 })
+		lines = lines.Where(func(line uint32) bool {
+			port := s.topology.holding(line)
+			// A modem that is switched off may alert and then have no samples, so blind lines must be a quarter of their port.
+			counts := s.history.failing(int(line/64))>>(line%64)&1 != 0 || dominant(ports[port].Len(), s.topology.size(port))
+			return counts && ports[port].Len() >= 3
+		})
 		if lines.Len() > most.Len() {
 			first, most = p.Onset, lines
 		}
