@@ -23,6 +23,8 @@ These are totals for a million lines, with all polls and the mix unchanged. The 
 On 52803 the median delay stayed at 581 s, and faults read healthy for 7.7% of their time, as before. Beside framers, blind lines went from 8,969 to 9,078. That build also had the day's changes to the probers.
 The unused seeds were not run on the old build. The first ran just before a small change to a cycle's last quarter.
 
+The rules were then [mended](bugs/fixes-of-doubtful-evidence-tested.md), and [part of the first undone](bugs/two-lost-polls-after-an-outage-alert.md). Only some rows were run again. On the unused seeds, the pinged rows beside framers gained at most 0.2 false lines.
+
 A row's figure can rest on one incident, and one such incident beside framers adds 1% to 2%. So three seeds do not show that every seed stays under 5%.
 
 ## Time and memory

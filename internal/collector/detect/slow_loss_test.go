@@ -81,15 +81,15 @@ func TestOneLostPollDoesNotBringBackARepairedOutage(t *testing.T) {
 	}
 }
 
-// A healthy line loses two of six polls about once in a thousand times, even at the most loss that is allowed.
-func TestAnOutageThatOnlyPausedIsBlindFromItsSecondLossAndAlertsAtItsFourth(t *testing.T) {
+// A healthy line loses two of six polls about once in a thousand times, even at the most loss that is allowed. Two in a row alert at once.
+func TestAnOutageComesBackAtTheFourthLossOrTheSecondInARow(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(78, 2))
-	patterns := []string{".xxxx", "..xxxx", ".x.x.x.x", "..x..x..x..x"}
+	patterns := []string{".xx", "..xx", ".x.xx", ".x.x.x.x", "..x..x..x..x"}
 	for range 20 {
-		pattern := "."
+		pattern := ""
 		for range 4 {
-			pattern += strings.Repeat(".", random.IntN(3)) + "x"
+			pattern += strings.Repeat(".", 1+random.IntN(3)) + "x"
 		}
 		patterns = append(patterns, pattern)
 	}
@@ -110,25 +110,5 @@ func TestAnOutageThatOnlyPausedIsBlindFromItsSecondLossAndAlertsAtItsFourth(t *t
 			}
 		}
 		b.within(1, lost)
-	}
-}
-
-func TestThreeLostPollsSoonAfterPartialLossDoNotAlert(t *testing.T) {
-	t.Parallel()
-	up, lost := every(60, constant(1)), every(60, with(constant(0), constant(1)))
-	for answered := 12; answered < 60; answered += 3 {
-		b := newProbes(t, 4)
-		b.alertsOf(6*30, up)
-		for range 4 {
-			b.alertsOf(6, up)
-			b.alertsOf(6*3, lost)
-		}
-		b.alerting(1, lost)
-		b.alertsOf(6*answered-1, up)
-		for range 3 * 6 {
-			if p := b.next(lost)[0]; p <= suspectAt {
-				t.Fatalf("after %d answers, p = %g", answered, p)
-			}
-		}
 	}
 }

@@ -161,10 +161,10 @@ func (c *count) weigh(bad float64, w *wager, silence float64) (outage, loss floa
 	if c.partial() < episodeEvidence {
 		c.Relapse = relapse{}
 	}
-	c.Relapse.follow(bad, w)
+	c.Relapse.follow(bad, c.Run > 0, w)
 	c.Lull.follow(c, bad, w)
 	if doubted && w.single && c.Lull.endedInRepair() {
-		c.fade(w)
+		c.fade()
 	}
 	if onlyOutage := outageEnds && c.Lull.Partial == 1; onlyOutage && w.polled {
 		c.Relapse = relapse{Awaited: true}
@@ -177,7 +177,7 @@ func (c *count) weigh(bad float64, w *wager, silence float64) (outage, loss floa
 	c.Slight = w.slight[after].add(c.Slight, bad)
 	if clean := float32(c.Clean); clean > heldGaps*c.Gap {
 		if clean > 2*heldGaps*c.Gap+2 {
-			c.fade(w)
+			c.fade()
 		}
 		return 0, 0
 	}
@@ -188,10 +188,7 @@ func (c *count) weigh(bad float64, w *wager, silence float64) (outage, loss floa
 }
 
 // fade leaves the evidence that survives a repair.
-func (c *count) fade(w *wager) {
-	if w.polled && c.Lull.Alerted && c.partial() > keptEvidence {
-		c.Relapse.Awaited = true
-	}
+func (c *count) fade() {
 	c.Steady, c.Bursty, c.Slight = min(c.Steady, keptEvidence), min(c.Bursty, keptEvidence), min(c.Slight, keptEvidence)
 }
 

@@ -35,3 +35,34 @@ func TestKnownIssueAFloodOfRetransmissionsPassesForADownload(t *testing.T) {
 	healthy := b.healthyOf(360, s)
 	knownbug.Shows(t, healthy > 0, "a flood on one of twelve steady lines reads healthy in %d windows", healthy)
 }
+
+// A healthy line does that once in a thousand repairs, at the most loss that is allowed. To wait in blindness paged a port that relapsed.
+func TestKnownIssueTwoLostPollsInARowSoonAfterAnOutageAlert(t *testing.T) {
+	t.Parallel()
+	b, up, lost := newProbes(t, 4), every(60, constant(1)), every(60, with(constant(0), constant(1)))
+	b.alertsOf(6*30, up)
+	b.alertsOf(6*12, lost)
+	b.alertsOf(6*10, up)
+	b.alertsOf(6, lost)
+	p := b.next(lost)[0]
+	knownbug.Shows(t, p < 1e-5, "the second loss gives p = %g", p)
+}
+
+func TestKnownIssueThreeLostPollsSoonAfterPartialLossAlert(t *testing.T) {
+	t.Parallel()
+	up, lost, alerts := every(60, constant(1)), every(60, with(constant(0), constant(1))), 0
+	for answered := 12; answered < 60; answered += 3 {
+		b := newProbes(t, 4)
+		b.alertsOf(6*30, up)
+		for range 4 {
+			b.alertsOf(6, up)
+			b.alertsOf(6*3, lost)
+		}
+		b.alerting(1, lost)
+		b.alertsOf(6*answered-1, up)
+		for range 3 * 6 {
+			alerts += int(oneIf(b.next(lost)[0] <= suspectAt))
+		}
+	}
+	knownbug.Shows(t, alerts > 0, "it is suspect in %d windows", alerts)
+}
