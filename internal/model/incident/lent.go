@@ -65,7 +65,7 @@ func (t *Tracker) standsWithLent(c *tracked) bool {
 
 // lostItsLenders reports whether a place has paged with too few lines of its own, and has no more than half of a page's left in all.
 func (t *Tracker) lostItsLenders(c *tracked) bool {
-	small := c.Kind == Fault && c.pagedForPlace() && c.Height < t.policy.PageLines
+	small := c.Kind == Fault && c.pagedForPlace() && c.Height < t.policy.PageLines && c.site.tier <= tierNode // Wider ones do not count them.
 	return small && 2*(c.Lines+c.borrowed()) <= t.policy.PageLines && t.sibling(c) == nil
 }
 

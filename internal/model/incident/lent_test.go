@@ -160,3 +160,17 @@ func TestAPortsPageCountsARulesLinesUntilTheyLeaveItsPage(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrayTicketOfTheNodeHidesNoSplitterInAPortsPage(t *testing.T) {
+	s := newCarrier(t, 10*node, "page: [{by: splitter, lines: 6}]")
+	down := slices.Concat(span(0, 8), span(8, 4), span(port, 1))
+	s.play(2, seen{clear: span(0, 8)})
+	s.play(70, seen{clear: down})
+	for n := range 6 {
+		down = append(down, uint32(16+n))
+		s.play(3, seen{clear: down})
+	}
+	if page := s.holder(16); page.PagedFor != "splitter=S2" {
+		t.Errorf("%q", s.titles())
+	}
+}

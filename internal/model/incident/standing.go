@@ -26,11 +26,17 @@ func (t *Tracker) placeStanding() {
 		g.leftover = true // Faults that have gone blind count as they do in what is left of a page.
 		clusters, _ := g.clusters(parts, nil)
 		for _, c := range clusters {
-			if c.lines >= t.policy.PageLines && linesOfParts(c.parts).CountIn(spans[first].Word) > 0 {
+			unpaged := c.lines >= t.policy.PageLines && slices.ContainsFunc(c.parts, part.hasOnlyATicket)
+			if unpaged && linesOfParts(c.parts).CountIn(spans[first].Word) > 0 {
 				s.house(c)
 			}
 		}
 	}
+}
+
+// hasOnlyATicket reports whether some lines are in no page, or wait for their tickets.
+func (p part) hasOnlyATicket() bool {
+	return p.from == nil || p.from.Severity != Critical && !p.from.Ruled
 }
 
 // counts gives the side's lines that are down, or alert weakly.
@@ -151,7 +157,7 @@ func (s side) fullestSpan(parts []part) (first int64, most lineset.Set) {
 		if end := slices.IndexFunc(span, func(later part) bool { return later.Onset >= p.Onset+young }); end >= 0 {
 			span = span[:end]
 		}
-		ticketed := slices.ContainsFunc(span, func(p part) bool { return p.from == nil || p.from.Severity != Critical && !p.from.Ruled })
+		ticketed := slices.ContainsFunc(span, part.hasOnlyATicket)
 		lines := linesOfParts(span)
 		if !ticketed || lines.Len() < max(s.policy.PageLines, most.Len()+1) {
 			continue
