@@ -28,8 +28,8 @@ The judge now excuses no failure. On the unused seeds 800,000 to 809,999, at 95e
 
 | of the 19 | stories |
 | --- | --- |
-| Fixed since. The 10,000 were not run again. | 4 |
-| [Known issues](../docs/known-issues.md#pages-that-come-late-or-never) | 11 |
+| Fixed since. The 10,000 were not run again. | 5 |
+| [Known issues](../docs/known-issues.md#pages-that-come-late-or-never) | 10 |
 | Not settled: the judge may be too strict | 4 |
 
 Those four are below. In the first, ten blind lines that no silence covers must page. In the last, the port would page again without the rule too.
@@ -43,6 +43,19 @@ Other seeds gave two more that are not settled:
 
     cut n1/p0-1/0-7; repair n1/p1/0; silence n0-3/p0-1 5; move n1/p0/0-7
     schools; cut n0/p1/24-27; cut n0/p2/16-23; wait 1; cut n0/p1/8-15; wait 1; retire n0/p2/16-23; silence n0 30; norules
+
+The rate varies: another run, at 36d5b37a, failed 11 of the 1,200 seeds from 530,000. Four of those have been fixed since.
+After [a tester's finds](bugs/standing-faults-tested.md), a run of the seeds from 1,000,000 at 280d9128 was stopped for lack of time. About 7,750 stories had been played, and these 9 failed. They have not been traced:
+
+    schools; cut n4/p0-1/10-13; wait 1; silence n4/p0-1/10-13 30; norules
+    cut n1/p0-1/0-7; wait 1; repair n1/p0-1/0-7; power n1/p0-1/0-7 0 3; ack; outage 20 1
+    splitters; cut n0/p2/8-15; wait 1; cut n0/p1/24-27; power n0/p0 0 0
+    cut n0/p0/16-21; splitters; wait 1; spare n0/p0 90 42; repair n0/p0/16-21; wait 10; cut n0/p0-1/16-21; wait 8; cut n0/p0-1/31; wait 22; cut n0/p0/12
+    splitters; dark n0/p0; wait 1; spare n0/p0 12 42; wait 32; repair n0/p0; cut n0/p0/8-15
+    cut n0/p0/8-15; wait 35; cut n0/p0-2/8-15; wait 1; dark n0/p0; dark n0/p2/4-15; repair n0/p1
+    cut n0/p2/16-21; wait 35; move n0/p0/10-13; wait 8; wait 10; dark n0/p2/16-21; cut n0/p0-2/10-13
+    silence n0/p0-1/16-31 5; cut n0/p1/16-21; wait 1; cut n0/p0-2/16-31; dark n0/p0-1
+    cut n2/p2/10-13; silence n0-3 12; wait 2; cut n2/p0/16-21; wait 10; move n2/p0/16-21
 
 `lab/incidents` gave the same counts before and after the main step, for `race --hours 40` and `night --off 0.1 --spread 1.5,3`, with 50,000 lines and the seed 7.
 
