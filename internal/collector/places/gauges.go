@@ -128,6 +128,7 @@ func (g *Gauges) Take(window int64, of detect.DirectedGauge, readings iter.Seq[d
 		}
 		l.newest = float32(r.Value)
 	}
+	g.findSharedPauses(m)
 	for i := range m.trends {
 		if m.trends[i].fresh > 0 {
 			g.test(m, i, window)

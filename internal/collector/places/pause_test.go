@@ -121,3 +121,59 @@ func TestKnownIssueANewCommitteeDoesNotKnowAPortsEarlierLight(t *testing.T) {
 	found := p.poll(60, -1.2)
 	knownbug.Shows(t, found == 0, "a loss of 1.2 dB is found in %d of 60 polls", found)
 }
+
+func TestAStepJustAfterAPauseIsFound(t *testing.T) {
+	for _, away := range []int64{40, 360, 10_000} {
+		for wellPolls := 1; wellPolls <= 3; wellPolls++ {
+			p := newPort()
+			p.poll(400, 0)
+			p.pollEvery(away, 1, 0)
+			p.poll(wellPolls-1, 0)
+			p.poll(2, -0.8)
+			if found := p.poll(20, -0.8); found != 20 {
+				t.Errorf("a step %d polls after a pause of %d windows is found in %d of 20 polls", wellPolls, away, found)
+			}
+		}
+	}
+}
+
+// One port has dipped on the evening before. Several that pause together need not have.
+func TestARandomPauseInAnEveningsDipIsNoStep(t *testing.T) {
+	const hour = 360
+	random := rand.New(rand.NewPCG(85, 1))
+	for round := range 16 {
+		p, every, evening := newPort(), []int64{6, 30}[random.IntN(2)], int64(1)
+		pools := []Pool{{Key: 1, Lines: sixteen}}
+		if round%2 == 0 {
+			pools, evening = []Pool{{Key: 1, Lines: sixteen[:8]}, {Key: 2, Lines: sixteen[8:]}}, 0
+		}
+		p.SetPools(p.detector.Lines(), pools)
+		depth, falls := 1+0.8*random.Float64(), float64(hour+random.IntN(2*hour))
+		from := (24*evening+17)*hour + random.Int64N(2*hour)
+		until, start := from+hour/2+random.Int64N(3*hour/2), p.window
+		for at := int64(0); at < until+hour; at = p.window - start {
+			if at >= from && at < until {
+				saved := p.Save()
+				p.start()
+				p.SetPools(p.detector.Lines(), pools)
+				p.Restore(saved)
+				p.window = start + until
+				continue
+			}
+			ofDay := float64(at % (24 * hour))
+			dip := min(max(ofDay-18*hour, 0)/falls, 1, (24*hour-ofDay)/(2*hour))
+			if p.pollEvery(every, 1, -depth*dip) > 0 {
+				t.Fatalf("round %d: a dip of %.1f dB over %v windows is found after a pause from %d to %d", round, depth, falls, from, until)
+			}
+		}
+	}
+}
+
+func TestAStillPortThatComesBackWorseAfterHoursIsFound(t *testing.T) {
+	p := newPort()
+	p.pollEvery(6, 600, 0)
+	p.window += 720
+	if _, found := p.pollEvery(6, 3, -1.2), p.pollEvery(6, 20, -1.2); found != 20 {
+		t.Errorf("a loss of 1.2 dB is found in %d of 20 polls", found)
+	}
+}

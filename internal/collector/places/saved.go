@@ -24,6 +24,8 @@ type SavedTrend struct {
 	Key    fdr.PlaceKey `json:"key"`
 	Square float32      `json:"square"`
 	Polls  int          `json:"polls"`
+	// Pace is the fastest drift of late. Versions 1 and 2 had none.
+	Pace float32 `json:"pace,omitempty"`
 	// Warmed and Cleared are windows. Version 1 had neither, and counts as having always watched.
 	Warmed  int64      `json:"warmed,omitempty"`
 	Cleared int64      `json:"cleared,omitempty"`
@@ -65,6 +67,7 @@ func (g *Gauges) Save() Saved {
 				continue
 			}
 			one := SavedTrend{Metric: name, Worse: m.worse, Key: g.pools[i].Key, Square: float32(t.square), Polls: int(t.polls), Warmed: t.warmed, Cleared: t.cleared}
+			one.Pace = float32(t.pace.fastest)
 			if f := t.fall; f.size > 0 {
 				one.Fall = &SavedFall{f.size, f.window, f.was, f.now, g.levelsBefore(m, i)}
 			} else if t.polls >= warmPolls {
@@ -130,6 +133,7 @@ func (g *Gauges) Restore(saved Saved) {
 		}
 		m := g.gaugeOf(one.Metric, one.Worse)
 		m.trends[pool] = trend{square: max(float64(one.Square), 0), polls: float64(max(one.Polls, 0)), warmed: one.Warmed, cleared: one.Cleared}
+		m.trends[pool].pace.fastest = max(float64(one.Pace), 0)
 		if one.Levels != nil {
 			g.restoreLevels(m, pool, one.Levels)
 		}

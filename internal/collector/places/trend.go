@@ -51,6 +51,7 @@ type trend struct {
 	// tested is the last window that had readings enough for a test, but for those at the end of a pause.
 	tested int64
 	pause  pause
+	pace   pace
 
 	fall fall
 	// rise is by how much it has lately stepped up. To lose that again is no fault.
@@ -73,7 +74,7 @@ type fall struct {
 // threshold returns the least change that is a step, where the drift may be so many times the usual.
 // A size that is learnt from few polls may be far too small.
 func (t *trend) threshold(stretch float64) float64 {
-	if t.polls < warmPolls || math.IsInf(stretch, 1) {
+	if t.polls < warmPolls {
 		return math.Inf(1)
 	}
 	return max(leastStep, stretch*stepSizes*math.Sqrt(t.square*(1+30/t.polls)))
@@ -102,15 +103,22 @@ func (g *Gauges) test(m *gauge, pool int, window int64) {
 	if time.Duration(window-t.riseWindow)*g.window >= riseSettles {
 		t.rise = 0
 	}
+	threshold := t.threshold(1)
+	if t.pause.open() {
+		threshold = g.thresholdAfterPause(t, window)
+	}
 	switch {
-	case t.lasts(change, polls, t.threshold(t.stretch(window, g.memory()))):
+	case t.lasts(change, polls, threshold):
 		size, _ := g.change(m, lines, window, usualOf, m.compounded)
 		if t.takeStep(m, lines, size, window); t.fall.window == window {
 			g.falls++
 		}
 		t.settle(m, lines)
-	case t.pause.polls >= pausePolls:
+	case t.step != steady: // It has yet to last.
+	case t.pause.open(): // It has come back well, so the next poll is held against this one.
 		t.settle(m, lines)
+	case t.tested != 0:
+		t.pace.take(change, time.Duration(window-t.tested)*g.window)
 	}
 	if t.fall.size > 0 && g.repaired(m, pool, window, polls) {
 		t.fall, t.cleared = fall{}, window
@@ -131,7 +139,7 @@ func (t *trend) lasts(change, polls, threshold float64) bool {
 	}
 	switch {
 	case now == steady && t.pause.open(): // It says nothing of the usual drift.
-		t.step, t.pause.polls = steady, t.pause.polls+polls
+		t.step = steady
 	case now == steady:
 		t.polls = min(t.polls+polls, mostPolls)
 		t.square += (change*change - t.square) * polls / t.polls
