@@ -289,6 +289,7 @@ func (p *pass) step(ctx context.Context, window int64) error {
 		return err
 	}
 	w.Faulty, w.Repaired = p.Store.Head().Faults.Has, p.askRepaired(ctx, window)
+	w.Accepted = p.acceptedBy(window)
 	w.Warming = func(lines lineset.Set) lineset.Set { return p.warming(ctx, lines) }
 	w.Paused = func(lines lineset.Set) lineset.Set {
 		return p.blindBecause(ctx, lines, func(_ uint32, why wire.Reason) bool { return why.Metric == wire.Paused })

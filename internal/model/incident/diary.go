@@ -11,13 +11,14 @@ import (
 type Topic uint8
 
 const (
-	_              Topic = iota // 0.5.0 noted here which lines were down at night
-	topicStrays                 // by young windows (strays.go)
-	topicRepeats                // the same
-	topicOnsets                 // by windows: the lines that went down, and stayed so with no incident (spells.go)
-	topicHeld                   // the same for those whose tickets were first held
-	topicUnexcused              // the same for the blind lines that a power cut ceased to excuse (power.go)
-	topicGasped                 // by the onsets of power cuts: their lines that have been off
+	_                 Topic = iota // 0.5.0 noted here which lines were down at night
+	topicStrays                    // by young windows (strays.go)
+	topicRepeats                   // the same
+	topicOnsets                    // by windows: the lines that went down, and stayed so with no incident (spells.go)
+	topicHeld                      // the same for those whose tickets were first held
+	topicUnexcused                 // the same for the blind lines that a power cut ceased to excuse (power.go)
+	topicGasped                    // by the onsets of power cuts: their lines that have been off
+	topicOutOfService              // as a whole, when it changes: the accepted lines that have been blind ever since (accepted.go)
 	// Topics is how many there are.
 	Topics
 )
@@ -55,6 +56,22 @@ func (d *diary) note(at entry, keep int64, lines lineset.Set) {
 	} else {
 		d.unsaved = append(d.unsaved, Sighting{at.topic, at.slot, oldest, lines})
 	}
+}
+
+// replace makes some lines, or none, all that a topic has. Its slot must be a new one.
+func (d *diary) replace(at entry, lines lineset.Set) {
+	maps.DeleteFunc(d.lines, func(e entry, _ lineset.Set) bool { return e.topic == at.topic })
+	d.lines[at] = lines
+	d.unsaved = append(d.unsaved, Sighting{at.topic, at.slot, at.slot, lines})
+}
+
+// newest returns the lines of a topic's last slot.
+func (d *diary) newest(topic Topic) lineset.Set {
+	slots := d.slots(topic)
+	if len(slots) == 0 {
+		return nil
+	}
+	return d.lines[entry{topic, slots[len(slots)-1]}]
 }
 
 // has reports whether anything has been noted on a topic.

@@ -33,8 +33,5 @@ func (t *Tracker) releaseShared(w Window) {
 		}
 		return 0
 	}).Where(isOver)
-	if len(left) > 0 && t.spared == nil {
-		t.spared = lineset.NewBitmap(t.topology.Len())
-	}
-	t.spared.Include(left)
+	t.spare(left)
 }

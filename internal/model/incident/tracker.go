@@ -38,6 +38,8 @@ type Window struct {
 	Repaired func(Repair) bool
 	// Faulty, if set, reports whether a line's fault is still active. One at a shared address ends without a verdict.
 	Faulty func(line uint32) bool
+	// Accepted, which needs Faulty, has the lines of each recent acceptance, by the window in which it was given.
+	Accepted []Cohort
 	// Causes, if set, is asked about lines that have begun to alert.
 	Causes AskCauses
 	// Polls, if set with Causes, is asked about lines that have just gone blind.
@@ -161,6 +163,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	t.followOnsets()
 	t.sparePaused(w.Paused)
 	t.releaseShared(w)
+	t.releaseAccepted(w)
 	t.placePower()
 	t.awaitPowerCuts()
 	t.place(Fault)
