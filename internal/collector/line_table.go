@@ -137,7 +137,8 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 		owed = c.openFirstLocked(a.Schedule().LastClosed(c.running) + 1)
 	}
 	last := a.Schedule().LastClosed(c.now())
-	c.memory.Accept(a, r.index, kept, slices.MaxFunc([]time.Time{a.Schedule().Start(last), c.running}, time.Time.Compare))
+	accepted := c.memory.Accept(a, r.index, kept, slices.MaxFunc([]time.Time{a.Schedule().Start(last), c.running}, time.Time.Compare))
+	c.places.noteAccepted(accepted)
 	c.askForAnchors(last+1, c.news())
 	revised := c.revise()
 	c.mu.Unlock()

@@ -37,6 +37,8 @@ type placeTests struct {
 	// acceptedLosses has, by line, the share of pings that the operator has accepted as lost on its pool.
 	acceptedLosses map[string]float64
 	lossesUnsaved  bool
+	// untold has the lines whose acceptances this run was the first to hear of, until the prober has been told.
+	untold map[string]bool
 
 	probed struct {
 		sync.Mutex
@@ -74,6 +76,15 @@ func (h *probeHost) KeepAcceptedLoss(line string, loss float64) {
 	}
 }
 
+func (t *placeTests) noteAccepted(lines []string) {
+	if t.untold == nil {
+		t.untold = map[string]bool{}
+	}
+	for _, line := range lines {
+		t.untold[line] = true
+	}
+}
+
 // addAcceptances tells the prober's targets, which are in the order of a line table, what the operator has accepted.
 func (h *probeHost) addAcceptances(targets []probe.Target, r lineTable) {
 	for _, acceptance := range r.assignment.Accepted {
@@ -85,6 +96,12 @@ func (h *probeHost) addAcceptances(targets []probe.Target, r lineTable) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	for name := range h.places.untold {
+		if line, has := r.index[name]; has {
+			targets[line].AcceptedAnew = true
+		}
+	}
+	clear(h.places.untold)
 	for name, loss := range h.places.acceptedLosses {
 		if line, has := r.index[name]; has {
 			targets[line].AcceptedLoss = loss

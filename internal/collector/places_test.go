@@ -158,3 +158,24 @@ func TestTheProberIsToldOfAcceptancesThroughARestart(t *testing.T) {
 		}
 	})
 }
+
+func TestTheProberIsToldOnceOfAnAcceptanceThatCameWhileItWasDown(t *testing.T) {
+	t.Parallel()
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		for run, want := range []bool{false, true, false} {
+			a := twoPorts()
+			if run > 0 {
+				a.Accepted = []wire.Acceptance{{Serial: 7, Lines: names(0, 8)}}
+			}
+			b := newBench(t, data, a)
+			targets, r := make([]probe.Target, 16), b.currentLineTable()
+			(&probeHost{Collector: b.Collector}).addAcceptances(targets, r)
+			if targets[r.index["L0"]].AcceptedAnew != want || targets[r.index["L8"]].AcceptedAnew {
+				t.Errorf("run %d: the targets are %+v", run, targets)
+			}
+			b.poll(window)
+			b.stop()
+		}
+	})
+}

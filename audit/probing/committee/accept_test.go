@@ -51,3 +51,31 @@ func TestAnAcceptedPortAlertsOnlyForNewTrouble(t *testing.T) {
 		want("the same fault again", alerts(0, loss, 4*time.Minute), true)
 	}
 }
+
+// Members that were down as a port was accepted have yet to find its loss. Those that have long watched it know that it had none.
+func TestAnAcceptanceWaitsForTheLossOnlyInMembersThatHaveJustStarted(t *testing.T) {
+	t.Parallel()
+	const perPort = 16
+	for seed := range uint64(6) {
+		loss := 0.04 + 0.06*rand.New(rand.NewPCG(seed, 6)).Float64()
+		run := New(Config{
+			Lines: access.New(4*perPort, access.Mix{}, seed), Seats: []int{3, 7}[seed%2], Seed: seed,
+			Topology: Topology{perPort, 2}, StateLimits: true, PlacesOnly: true,
+		})
+		justStarted := seed < 4
+		run.Next()
+		if !justStarted {
+			tally(run, 15*time.Minute)
+		}
+		run.Accept(perPort)
+		harm(run.Lines[:perPort], access.Fault{From: run.Now, Until: time.Hour, Loss: loss})
+		alerted := false
+		for range 20 * time.Minute / Window {
+			run.Next()
+			alerted = alerted || slices.ContainsFunc(run.Places, func(p fdr.PlaceCandidate) bool { return p.Key == run.Topology.Key(0) })
+		}
+		if alerted == justStarted {
+			t.Errorf("seed %d, loss %.2f: just started is %v, and alerted is %v", seed, loss, justStarted, alerted)
+		}
+	}
+}

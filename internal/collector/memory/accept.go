@@ -27,8 +27,8 @@ type acceptance struct {
 }
 
 // Accept acts on the acceptances that are new to this collector, for the lines that it already had: one from
-// before a line came may be about an earlier fault. A sample is recent if it is from the given time on.
-func (m *Memory) Accept(a *wire.Assignment, index map[string]int, had []bool, recent time.Time) {
+// before a line came may be about an earlier fault. A sample is recent if it is from the given time on. It returns those lines.
+func (m *Memory) Accept(a *wire.Assignment, index map[string]int, had []bool, recent time.Time) (lines []string) {
 	done, due := m.accepted, map[string]bool{} // whether each line was faulty
 	given := map[string]int64{}                // each line's latest serial
 	all := map[string]time.Time{}
@@ -56,7 +56,9 @@ func (m *Memory) Accept(a *wire.Assignment, index map[string]int, had []bool, re
 	m.detector.SetAcceptances(all)
 	for name, faulty := range due {
 		m.acceptLine(name, index[name], faulty, timeOfSerial(given[name], recent), recent)
+		lines = append(lines, name)
 	}
+	return lines
 }
 
 // timeOfSerial returns when an acceptance was given. The cluster keeps none for over absenceLife, so a far older serial

@@ -40,6 +40,10 @@ type pool struct {
 	side  fdr.PlaceKey
 	alibi alibi
 
+	// A member has found any loss that the pool had at its start by knownAt. An acceptance before that is awaited.
+	knownAt time.Duration
+	awaited bool
+
 	accepted places.Accepted
 	scatter  places.Scatter
 	silence  places.Silence
@@ -129,7 +133,7 @@ func (p *Prober) regroup() {
 }
 
 func newPool(key fdr.PlaceKey, now time.Duration) *pool {
-	return &pool{key: key, heardAt: now, silentAt: never, singleAt: longAgo, fadedAt: now, following: following{tippedFrom: longAgo, tippedAt: longAgo}}
+	return &pool{key: key, knownAt: now + findsLossWithin, heardAt: now, silentAt: never, singleAt: longAgo, fadedAt: now, following: following{tippedFrom: longAgo, tippedAt: longAgo}}
 }
 
 // testsPlaces leaves out connections, which may take different paths, and a fixed rate, which measures no modem.
@@ -252,6 +256,7 @@ func (p *Prober) judgePooled(pings []flight) {
 		p.acceptLoss(pl, 0)
 	}
 	pl.scatter.Pair(f.sent, lost, pl.accepted.Law(p.law()))
+	p.acceptAwaited(pl)
 	if (f.turn || f.control) && (other.turn || other.control) {
 		p.weighPath(pl, lost)
 	}

@@ -2,12 +2,21 @@ package probe
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/places"
 )
 
 // An operator's acceptance of most of a pool's lines is one of the pool. As with a line, its silence then says nothing until it
 // has answered again, and its loss is normal until it is repaired. The accepted loss is kept with each line, so it outlasts a new name for their port.
+
+// A member that has only just started has not found the loss yet, so the acceptance waits for that.
+const (
+	// findsLossWithin allows for slight loss on modems whose limits are not stated.
+	findsLossWithin = 15 * time.Minute
+	// Evidence of measuredAt has had pings enough to measure the loss, and is not yet reported.
+	measuredAt = 1e8
+)
 
 // settleAcceptance finds what is accepted of a pool whose lines have just been set.
 func (p *Prober) settleAcceptance(pl *pool) {
@@ -29,13 +38,23 @@ func (p *Prober) settleAcceptance(pl *pool) {
 
 // accept ends the findings that stand against a pool.
 func (p *Prober) accept(pl *pool) {
-	if pl.silence.P(p.now) <= notableAt {
+	dead, lossy := pl.silence.P(p.now) <= notableAt, pl.scatter.E(p.now) >= 1/notableAt
+	pl.awaited = !dead && !lossy
+	if dead {
 		for _, l := range pl.lines {
 			l.pooled.hasAnswered = false
 		}
 		pl.endSilence(p.now)
 	}
-	if pl.scatter.E(p.now) >= 1/notableAt {
+	if lossy {
+		p.acceptLoss(pl, pl.scatter.Loss())
+	}
+}
+
+// acceptAwaited takes a loss that a member finds soon after its start for the one that was accepted.
+func (p *Prober) acceptAwaited(pl *pool) {
+	if pl.awaited && p.now < pl.knownAt && pl.scatter.E(p.now) >= measuredAt {
+		pl.awaited = false
 		p.acceptLoss(pl, pl.scatter.Loss())
 	}
 }

@@ -121,6 +121,8 @@ type Target struct {
 	// Accepted grows with each acceptance of the line. AcceptedLoss is what an earlier run was told to keep of those.
 	Accepted     int64
 	AcceptedLoss float64
+	// AcceptedAnew says that no earlier run has heard of the latest.
+	AcceptedAnew bool
 }
 
 // A Result is a probe whose time is up.

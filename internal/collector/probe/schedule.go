@@ -79,7 +79,10 @@ func (p *Prober) aim(targets []Target) {
 		if target.Seats = max(target.Seats, 1); target.Seat != l.Seat || target.Seats != l.Seats {
 			l.turn = 0
 		}
-		l.pooled.justAccepted = old[target.Line] != nil && target.Accepted > old[target.Line].Accepted
+		l.pooled.justAccepted = target.AcceptedAnew
+		if before := old[target.Line]; before != nil {
+			l.pooled.justAccepted = target.Accepted > before.Accepted
+		}
 		l.Target, l.address, l.index = target, address, len(p.queue)
 		p.lines[l.Line], p.queue = l, append(p.queue, l)
 	}
