@@ -14,4 +14,4 @@ Dropping only the evidence would not do: the loss goes on, and is found again wi
 
 **Tests.** `TestAnAcceptedPortAlertsOnlyForNewTrouble` and `TestTheProberIsToldOfAcceptancesThroughARestart`.
 
-**Left.** A new member does not know the accepted loss, so a port gets a new ticket once most of its committee are new. An accepted dead port stops alerting, but its page was still open 100 windows later, with its lines blind.
+**Left.** A new member does not know the accepted loss, so a port gets a new ticket once most of its committee are new. The page of an accepted dead port, and collectors that were down, were [mended later](accepted-dead-port-keeps-its-page.md).

@@ -49,5 +49,5 @@ The other rows, and hiders, were not run.
 
 **Open.**
 
-- Short outages still alert late: `TestKnownIssueALargeCommitteeFindsShortOutagesLate`. One line in 60, which also lost 2.7% by chance, was only blind for all 12 minutes of its run. Members that save send no volley, so its loss stayed unproven.
+- Short outages still alert late: `TestKnownIssueALargeCommitteeFindsShortOutagesLate`. One line in 60, which also lost 2.7% by chance, was only blind for all 12 minutes of its run. That is [no more common than before](pings-short-outages-on-a-new-line.md).
 - 15% loss after an outage is still over a minute later than on a line with no past. Most of that is the 3 minutes of saving.

@@ -27,4 +27,6 @@ Testers found these. A line has a level that was seen well, which is saved, kept
 
 **Cost.** `places.json` has the format 3, and about 45 bytes more for each line and gauge. On a quiet machine, in turn, `BenchmarkGauges` took 202 to 232 µs for a poll of 3,504 lines before, and 230 to 266 after. A save took 13 µs, and now 170 to 220.
 
+The allowance for drift was [changed afterwards](v3v-pauses-of-a-ports-light.md).
+
 **Left.** A port that drifts by 0.2 dB needs a step of over a decibel after half an hour. Levels are still not handed to a new committee.

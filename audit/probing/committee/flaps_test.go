@@ -174,3 +174,13 @@ func TestKnownIssueALargeCommitteeFindsShortOutagesLate(t *testing.T) {
 	alerted := len(firstOf(run, Alert, 3*time.Minute))
 	knownbug.Shows(t, alerted < len(lines), "%d of %d lines alert within three minutes", alerted, len(lines))
 }
+
+// A harmless burst has spoilt half of the members' first trains, and the outages spoil their next. So they probe too seldom.
+func TestKnownIssueShortOutagesOnANewLineWithBurstsCanStayBlind(t *testing.T) {
+	t.Parallel()
+	lines := slices.DeleteFunc(access.New(400, access.Mix{}, 19), func(l access.Line) bool { return l.Loss < 0.024 })
+	harm(lines, access.Fault{From: 2 * time.Minute, Until: time.Hour, Loss: 1, Flap: 6 * time.Second, Up: 14 * time.Second})
+	_, run := score(Config{Lines: lines, Seats: 21, Seed: 19}, 0, 2*time.Minute)
+	alerted := len(firstOf(run, Alert, 10*time.Minute))
+	knownbug.Shows(t, alerted < len(lines), "%d of %d lines alert within ten minutes", alerted, len(lines))
+}

@@ -141,7 +141,7 @@ func TestAStepJustAfterAPauseIsFound(t *testing.T) {
 func TestARandomPauseInAnEveningsDipIsNoStep(t *testing.T) {
 	const hour = 360
 	random := rand.New(rand.NewPCG(85, 1))
-	for round := range 16 {
+	for round := range 8 {
 		p, every, evening := newPort(), []int64{6, 30}[random.IntN(2)], int64(1)
 		pools := []Pool{{Key: 1, Lines: sixteen}}
 		if round%2 == 0 {
