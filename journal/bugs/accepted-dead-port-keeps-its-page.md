@@ -16,7 +16,7 @@ Both were left by [the first fix](edge-accept-ignored-by-pinged-port.md) of edge
 
 **Tests.** `TestAnAcceptedDeadPortIsOutOfServiceUntilItIsSeenAgain` and `TestAnAcceptanceEndsNoLaterFaultThatGoesBlind`. With `--dead`, the case's page is now resolved, and no other opens.
 
-**Cost.** If you accept a fault while its poller is down, its page ends, and those lines get none for being blind. An incident of the kind `blind` is still not ended by `accept`.
+**Cost.** If you accept a fault while its poller is down, its page ends, and those lines get none for being blind. An incident of the kind `blind` is still not ended by `accept`. `BenchmarkAWindowWithLinesOff`, which has no acceptance, took 2.5 to 2.9 ms before and 2.5 to 2.8 after.
 
 ## Collectors that were down
 

@@ -20,6 +20,6 @@ A tester found both, an hour after [that fix](report-port-comes-back-worse.md). 
 
 **Tests.** `TestARandomPauseInAnEveningsDipIsNoStep`, `TestAStepJustAfterAPauseIsFound` and `TestAStillPortThatComesBackWorseAfterHoursIsFound`. Both cases pass, with their controls, and so does report-port-comes-back-worse.
 
-**Cost.** One number more for each port and gauge in `places.json`, whose format stays 3. Ports that are cut together for over an hour are judged only by their lines' own tests, as in the release.
+**Cost.** One number more for each port and gauge in `places.json`, whose format stays 3. In turn, `BenchmarkGauges` took 209 to 227 µs for a poll before, and 217 to 233 after. Ports that are cut together for over an hour are judged only by their lines' own tests, as in the release.
 
 **Left.** A port that pauses alone through a dip that is faster than any it has shown can get a ticket.
