@@ -14,3 +14,5 @@ So the drills were wrong to forbid any blind line. A fixed feed would have hidde
 A line that never had a fault is now excused only if a separate test, fed only healthy samples, finds it odd just then. In a whole drill, three such lines may be blind by the first row's rule, and one by that rule beside members that lack a verdict for another reason, as in the second row. A second reader asked for those caps.
 
 The first version of that rule was too loose. It took any member with no data for one that was warming up, and counted reports where the cluster counts seats. Now such a member must have given no verdict on the line since its disk was new, and have had the line for at most 21 windows. Any other member with no data voids the excuse.
+
+These excuses [have since gone](drills-with-a-looped-feed.md).

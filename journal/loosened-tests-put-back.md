@@ -18,9 +18,20 @@ A tester compared the tests of 66aeeab5 with those of 0.7.0, and listed the ones
 Posting only once a read has worked would tell them apart, but would hold pages behind any proxy that fails reads. It was [fixed later](bugs/page-acknowledged-fault-rings-after-502.md) in another way.
 
 **The width of `withheld`.** The rule itself blinds lines that the absent members could not have made alert, so a narrower excuse would fail runs by chance.
-The audit's own bound, 1/p, would narrow nothing: 1,000 over 11 seats is more than the 20 that an alert needs. The rule must change first: `TestKnownIssueMembersWithoutDataBlindALineThatTheyCouldNotHaveMadeAlert`.
+The audit's own bound, 1/p, would narrow nothing: 1,000 over 11 seats is more than the 20 that an alert needs. The rule had to change first, and later did: `TestMembersWithoutDataBlindOnlyALineThatTheyCouldHaveMadeAlert`.
 
-**The drills' `contest` and `hasSpell`.** They run in real time, so a seeded feed would still meet each move at another window. They need simulated time first.
+## Later
+
+**The drills' `contest` and `hasSpell`** are gone, with their excuse for chance alerts. [Their feed repeats now](drills-with-a-looped-feed.md), and its noise is milder.
+
+**A test that lost a step.** `TestAQuestionFromAnEarlierReleaseLeavesItsLinkOpen` became `TestAQuestionAboutAnchorsIsAnsweredOnItsLink` when the code for collectors before 0.6.0 went. It no longer sends their question first. Its check of the answer is the same.
+
+Two edits landed with no second reader, and have had one since. Both are as strict as before.
+
+| commit | edit | why it is as strict |
+| --- | --- | --- |
+| 0cc30dc3 | `TestEveryOwnerLearnsHowOftenTheCollectorPolls` expects the flag `Deposits` too. | It still compares every byte, at every owner, and the collector does send that flag now. |
+| 1ff0bb1e | The broken builds `minority-place` and `no-dead-places` were refitted to new code. | The second only follows a renamed variable. The first still needs a majority's lists, lets one vote too few raise a place, and gives it the e-value of the weakest vote. So neither is easier to catch. This is from reading. |
 
 ## The outside checker's own errors
 

@@ -165,10 +165,9 @@ func TestACapturedCommitteeIsEvacuated(t *testing.T) {
 	}
 	d.faults.Clear()
 
-	d.loseBaselines()
 	d.run("admin", "evacuate", "1", "--accept-risks")
 	began := d.untilDecided("its lines read as blind", func(w *client.Window) bool { return w.BlindLines == 200 }).Number
-	ended := d.until("its lines are watched again", func(w *client.Window) bool { return len(d.unexplained(w)) == 0 }).Number
+	ended := d.until("its lines are watched again", func(w *client.Window) bool { return len(d.blind(w)) == 0 }).Number
 	t.Logf("blind for %d windows", ended-began)
 	d.collapse(victim)
 	d.sound(ended)

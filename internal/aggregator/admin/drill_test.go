@@ -52,7 +52,6 @@ type drill struct {
 	installed string // the aggregators' program
 
 	faults  sync.Map // line name to the window in which it collapsed
-	broken  sync.Map // the names of lines that have ever collapsed
 	repairs sync.Map // line name to the first window in which it is well again
 	starved sync.Map // the names of collectors whose feeds are down
 	lying   sync.Map // the names of collectors that see nothing wrong
@@ -61,8 +60,6 @@ type drill struct {
 	stops   sync.Map // a collector's name to the function that stops it
 	slow    slowMetric
 	sent    sentReports
-	lost    *lostBaselines
-	spelled spelledLines
 }
 
 func newDrill(t *testing.T, lines, collectors, perLine int) *drill {
@@ -106,10 +103,7 @@ func (d *drill) explain() {
 
 // collect runs a collector from its folder until it is stopped or the test ends.
 func (d *drill) collect(name string) {
-	home, source := must.Get(folder.LoadCollector(folder.CollectorDir(d.Dir, name))), telemetry.Source{Seed: 1, Window: window, OneMetric: true}
-	if _, err := os.Stat(d.dataOf(name)); err != nil {
-		d.sent.newDisk(name)
-	}
+	home := must.Get(folder.LoadCollector(folder.CollectorDir(d.Dir, name)))
 	var c *collector.Collector
 	c = must.Get(collector.New(collector.Config{
 		Uplink: uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses(), Dial: d.sent.dialer(name)}, Window: window, Test: telemetry.Config(),
@@ -126,7 +120,7 @@ func (d *drill) collect(name string) {
 				ids[i] = uint32(must.Get(strconv.Atoi(strings.TrimPrefix(line, "line-"))))
 			}
 			d.slow.feed(detector, ids, number)
-			source.Feed(detector, ids, number, func(id uint32) telemetry.Fault {
+			feedLoop(detector, ids, number, func(id uint32) telemetry.Fault {
 				if _, silent := d.silent.Load(fmt.Sprint("line-", id)); silent {
 					return telemetry.Fault{Kind: telemetry.Silent}
 				}
@@ -134,7 +128,6 @@ func (d *drill) collect(name string) {
 					return telemetry.Fault{}
 				}
 				if since, faulty := d.faults.Load(fmt.Sprint("line-", id)); faulty && !lying && number >= since.(int64) {
-					d.broken.Store(fmt.Sprint("line-", id), true)
 					return telemetry.Fault{Kind: telemetry.Collapse, Since: since.(int64)}
 				}
 				return telemetry.Fault{}

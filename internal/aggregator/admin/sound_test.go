@@ -29,14 +29,11 @@ type sentReports struct {
 	all []sentReport
 	// unwritten has, by collector, the positions of the reports that it has made since its last write.
 	unwritten map[string][]int
-	// disks counts each collector's starts with no baselines.
-	disks map[string]int
 }
 
 type sentReport struct {
 	wire.Report
 	collector     string
-	disk          int
 	duty          *wire.Duty
 	delay         time.Duration
 	made, written time.Time
@@ -50,7 +47,7 @@ func (s *sentReports) add(collector string, a *wire.Assignment, r wire.Report) {
 		s.unwritten = map[string][]int{}
 	}
 	s.unwritten[collector] = append(s.unwritten[collector], len(s.all))
-	s.all = append(s.all, sentReport{r, collector, s.disks[collector], a.For(r.Window), now.Sub(a.Schedule().Close(r.Window)), now, now})
+	s.all = append(s.all, sentReport{r, collector, a.For(r.Window), now.Sub(a.Schedule().Close(r.Window)), now, now})
 }
 
 // dialer notes a collector's next write to any aggregator after each report, which cannot have left before that.
@@ -81,16 +78,6 @@ type watchedConn struct {
 func (c watchedConn) Write(p []byte) (int, error) {
 	c.writing()
 	return c.TCPConn.Write(p)
-}
-
-// newDisk notes that a collector is about to start with no baselines.
-func (s *sentReports) newDisk(collector string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.disks == nil {
-		s.disks = map[string]int{}
-	}
-	s.disks[collector]++
 }
 
 // of returns each collector's first report on a window that names a revision since its move.
@@ -182,9 +169,9 @@ func (d *drill) excuse(w *client.Window, missing []string) error {
 	return nil
 }
 
-// warmedUp leaves out the lines that were added, and may still be warming up in a window.
-func (d *drill) warmedUp(w *client.Window, lines []string) []string {
-	return slices.DeleteFunc(lines, func(line string) bool {
+// wronglyBlind returns a window's blind lines, but for those that were added and may still be warming up.
+func (d *drill) wronglyBlind(w *client.Window) []string {
+	return slices.DeleteFunc(d.blind(w), func(line string) bool {
 		from, added := d.learnt.Load(line)
 		return added && w.Number < from.(int64)
 	})

@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -21,56 +19,6 @@ func (d *drill) blind(w *client.Window) []string {
 	var answer struct{ Lines []string }
 	must.Do(json.Unmarshal(must.Get(d.operator.Raw(d.Context(), fmt.Sprint("/v1/windows/", w.Number, "/blind"))), &answer))
 	return answer.Lines
-}
-
-// lostBaselines follows the healthy lines that have alerted by chance, up to a window.
-type lostBaselines struct {
-	through  int64
-	byChance map[string]chanceAlert
-}
-
-type chanceAlert struct {
-	wellFor  int // windows since
-	relapsed bool
-}
-
-// loseBaselines says that the drill is about to do so.
-func (d *drill) loseBaselines() {
-	d.lost = &lostBaselines{through: d.first, byChance: map[string]chanceAlert{}}
-}
-
-// unexplained returns a window's blind lines. Once baselines are lost, it leaves out those that
-// nobody could tell from faults: they alerted by chance when they were last seen, or on and off.
-func (d *drill) unexplained(w *client.Window) []string {
-	if d.lost == nil || w.BlindLines == 0 {
-		return d.blind(w)
-	}
-	for ; d.lost.through < w.Number; d.lost.through++ {
-		d.followChanceAlerts(must.Get(d.operator.Await(d.Context(), d.lost.through, time.Minute)))
-	}
-	return slices.DeleteFunc(d.blind(w), func(line string) bool {
-		a, alerted := d.lost.byChance[line]
-		return alerted && (a.wellFor == 0 || a.relapsed)
-	})
-}
-
-func (d *drill) followChanceAlerts(w *client.Window) {
-	byChance, blind := d.lost.byChance, d.blind(w)
-	for line, a := range byChance {
-		if alerts(w, line) || slices.Contains(blind, line) || len(blind) < w.BlindLines {
-			continue
-		}
-		a.wellFor++
-		if byChance[line] = a; a.wellFor == state.RecoveryWindows {
-			delete(byChance, line)
-		}
-	}
-	for _, alert := range w.Alerts {
-		if _, broken := d.broken.Load(alert.Line); !broken {
-			a := byChance[alert.Line]
-			byChance[alert.Line] = chanceAlert{relapsed: a.relapsed || a.wellFor > 0}
-		}
-	}
 }
 
 // unresolved checks that no window from the given one up to now called any of
@@ -116,7 +64,7 @@ func (d *drill) untilUnwell(lines ...string) {
 	d.Helper()
 	d.until(fmt.Sprint("just these are unwell: ", lines), func(w *client.Window) bool {
 		silent := slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return alerts(w, line) })
-		return slices.Equal(slices.Sorted(slices.Values(d.unexplained(w))), slices.Sorted(slices.Values(silent)))
+		return slices.Equal(slices.Sorted(slices.Values(d.blind(w))), slices.Sorted(slices.Values(silent)))
 	})
 }
 
@@ -152,7 +100,6 @@ func TestAFaultOutlivesAnEvacuation(t *testing.T) {
 	lines := d.linesOf(1, 3)
 	since := d.collapse(lines[:2]...)
 	d.until("their incidents open", func(*client.Window) bool { return len(d.incidentsOf(lines[0])) > 0 && len(d.incidentsOf(lines[1])) > 0 })
-	d.loseBaselines()
 	d.run("admin", "evacuate", "1", "--accept-risks")
 	d.pass(detect.WarmUp + 5)
 	d.faults.Store(lines[2], d.now()) // The new committee has seen this one healthy.
@@ -185,7 +132,6 @@ func TestAFaultOutlivesTheLossOfBaselines(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d := newDrill(t, 200, 5, 5)
 			since := d.collapse("line-7", "line-150")
-			d.loseBaselines()
 			d.wipe(collectors(0, wiped)...)
 			d.stop(collectors(0, 5)...) // A restart forgets nothing.
 			for _, name := range collectors(0, 5) {
