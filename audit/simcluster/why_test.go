@@ -86,7 +86,13 @@ func TestTheFirstPageSaysWhyOrGoesWithout(t *testing.T) {
 				}
 				first := c.Schedule.LastClosed(time.Now()) + 4
 				c.StartCollectors(faultIn(first, "line-7"))
-				if got, after := firstPage(t, c, c.Schedule.Close(first)); got != test.want || after > test.within {
+				got, after := firstPage(t, c, c.Schedule.Close(first))
+				// Aggregator 0 owns the committee, and nearly always wins the first election. Another leader may have to ask an owner.
+				within := test.within
+				if c.Leader() != 0 {
+					within += fiveFar.Network.RoundTrip
+				}
+				if got != test.want || after > within {
 					t.Errorf("after %v: %q", after, got)
 				}
 			})
