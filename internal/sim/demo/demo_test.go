@@ -1,3 +1,5 @@
+//go:build integration
+
 package demo_test
 
 import (
@@ -14,7 +16,6 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/demo"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/score"
-	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -29,7 +30,6 @@ func small(binary string) demo.Config {
 }
 
 func TestEndToEnd(t *testing.T) {
-	lengthy.Test(t)
 	binary, err := cluster.Build(t.TempDir())
 	if err != nil {
 		t.Fatal(err)

@@ -19,6 +19,10 @@ import (
 // After that it counts as ready, and its lateness shows in the score.
 const catchUp = 30
 
+// settling is how long a collector with a live feed must keep time before it counts as ready. Its warming makes its first samples late,
+// and it repeats a fault that it has found in late samples for 1.5 s at least. With short windows, that would be scored as false alerts.
+const settling = 2 * time.Second
+
 // equip makes a member run the real collector, whose test sees only samples.
 func (f *fleet) equip(m *member, link uplink.Config) error {
 	var (
@@ -27,6 +31,8 @@ func (f *fleet) equip(m *member, link uplink.Config) error {
 		p       *poller
 		polls   int
 		c       *collector.Collector
+		// behindAt is when it last polled too late, or first did.
+		behindAt time.Time
 		// stopLive ends the live feed, and is nil without one.
 		stopLive context.CancelFunc
 	)
@@ -53,7 +59,14 @@ func (f *fleet) equip(m *member, link uplink.Config) error {
 				live, stopLive = context.WithCancel(running)
 				go f.feedLive(live, c, m.id, p, window+1)
 			}
-			if polls++; polls > catchUp || m.uplink.Now().Before(f.schedule.Close(window+1)) {
+			polls++
+			now := m.uplink.Now()
+			onTime := now.Before(f.schedule.Close(window + 1))
+			if polls == 1 || !onTime {
+				behindAt = now
+			}
+			settled := !f.Live || now.Sub(behindAt) >= settling
+			if polls > catchUp || onTime && settled {
 				m.warm.Store(true)
 			}
 		},
