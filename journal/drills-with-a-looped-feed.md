@@ -31,3 +31,7 @@ Neither is a known issue.
 
 - **Beside two members that warm up,** the line had p = 2e-5 at the other three. Blind is then [the rule](../internal/model/fdr/doc.go), which holds only where the absent members could have made the line alert.
 - **Just after a move,** the spell no longer blinds its line in a replay with an inherited anchor: p falls to 3e-5, and is 1 in the next window. `TestASpellJustAfterAMoveBlindsNoLine` keeps that. In 1.5 million more windows of lines that had just inherited, none lacked a verdict or had p under 1e-6. The replay has only the detector, and not the collector's memory.
+
+## Runs
+
+Every drill passed at its first run, six at a time on five busy cores. Two upgrades from older builds then ran at once on those cores, two tests each, at a load of over 300. `TestAnUpgradeLosesNothing` failed in both, with reports sent 2 to 5 s after windows of 200 ms. After a small saving in the feed it passed from 341c992, run by itself.

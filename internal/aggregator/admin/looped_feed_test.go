@@ -27,9 +27,12 @@ func feedLoop(d *detect.Detector, lines []uint32, number int64, fault func(line 
 	var samples []telemetry.Sample
 	for position, line := range lines {
 		samples = source.Append(samples[:0], line, 0, fault(line))
+		if len(samples) == 0 {
+			continue
+		}
+		metric, _ := d.Metric(telemetry.Stories[samples[0].Metric].Name)
 		steps := rand.New(rand.NewPCG(uint64(line), uint64(number%loopWindows))).Perm(len(samples))
 		for i, sample := range samples {
-			metric, _ := d.Metric(telemetry.Stories[sample.Metric].Name)
 			d.Observe(position, metric, sample.Time.Add(start), samples[0].Value*(1+float64(steps[i])/1000))
 		}
 	}
