@@ -37,6 +37,8 @@ type pace struct {
 	beats uint8
 	// replaced says that it goes on under other labels: see replaced.go.
 	replaced bool
+	// beganEarlier says that it is from a journal which did not have its first sample.
+	beganEarlier bool
 	// heardInRun says that it has had a sample since the relay started.
 	heardInRun bool
 }
@@ -47,13 +49,14 @@ func (s *series) take(e *relayed.Entry, arrived time.Duration) {
 	s.heard = secondOf(arrived)
 	if s.replaced && e.At > s.values[s.newest()].at {
 		s.revive(s.heard)
+		s.beginAnew()
 	}
 	s.begin(e.At)
 	if !s.note(e, arrived) {
 		return
 	}
 	if before > 0 && s.step > 2*before {
-		s.resume(e.At-s.step, e.At)
+		s.resume(e.At-s.step, e.At, before)
 	}
 	switch {
 	case s.step > int64(longestRepeat) && !s.measured():
@@ -118,8 +121,7 @@ func readPaces(record []byte, byNumber map[uint64]*series) error {
 			*field, record = *field+change, record[size:]
 		}
 		if s := byNumber[uint64(number)]; s != nil {
-			since := min(s.since, born*int64(time.Second)) // Earlier formats have no recordSpells.
-			s.step, s.pace = step, pace{born: second(born), heard: second(heard), since: since, beats: record[0] &^ replacedFlag, replaced: record[0]&replacedFlag != 0}
+			s.step, s.pace = step, pace{born: second(born), heard: second(heard), since: s.since, beganEarlier: s.beganEarlier, beats: record[0] &^ replacedFlag, replaced: record[0]&replacedFlag != 0}
 		}
 		record = record[1:]
 	}

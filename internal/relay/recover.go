@@ -30,6 +30,7 @@ func (r *Relay) openJournal() (*journal, error) {
 			continue
 		}
 		j.files.numbers = append(j.files.numbers, number)
+		past.inFirstFile = len(j.files.numbers) == 1
 		if err := readRecords(filePath(dir, number), past.take); err != nil {
 			// What it could not read may have replaced any value so far, and an old state must not pass for the present one.
 			r.config.Logger.Error("a change of state may have been lost, so lines are blind until their states are sent again", "file", filePath(dir, number), "error", err)
@@ -67,7 +68,8 @@ func migrateJournal(data string) error {
 
 type replay struct {
 	*Relay
-	series map[uint64]*series
+	series      map[uint64]*series
+	inFirstFile bool
 }
 
 func (p *replay) take(kind recordKind, place uint64, chunk []byte) error {
@@ -91,6 +93,7 @@ func (p *replay) take(kind recordKind, place uint64, chunk []byte) error {
 			p.passOnLocked(s, e, arrived)
 		default:
 			s.begin(e.At)
+			s.beganEarlier = s.beganEarlier || p.inFirstFile // A recordSpells follows, unless the format is an earlier one.
 			s.restore(e)
 		}
 	})

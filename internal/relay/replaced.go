@@ -34,14 +34,19 @@ func (h *shelf) rivals(l *line) [][]*series {
 }
 
 func (h *shelf) reviewReplaced(l *line, now second) {
+	byMetric := map[string]*identities.Evidence{} // All of a line's ports share it.
 	for _, alike := range h.rivals(l) {
-		h.dropReplaced(alike, h.review(alike), now)
+		metric := alike[0].Metric
+		if byMetric[metric] == nil {
+			byMetric[metric] = &identities.Evidence{Polls: h.pollsBeside(l, metric)}
+		}
+		h.dropReplaced(alike, h.review(alike, byMetric[metric]), now)
 	}
 }
 
 // review marks the states that are replaced, and returns the series as which each is proven to go on.
-func (h *shelf) review(alike []*series) (heirs map[*series][]*series) {
-	evidence := identities.Evidence{Polls: h.pollsBeside(alike)}
+func (h *shelf) review(alike []*series, evidence *identities.Evidence) (heirs map[*series][]*series) {
+	evidence.Words = evidence.Words[:0]
 	for _, s := range alike {
 		evidence.Words = append(evidence.Words, h.whole(s))
 	}
@@ -93,20 +98,22 @@ func (l *line) heard() (last second) {
 	return last
 }
 
-// pollsBeside returns the histories of the polled metrics that have any label of some states, whatever its value.
-func (h *shelf) pollsBeside(states []*series) (polls []identities.History) {
+// pollsBeside returns the histories of the polled metrics that have any label of one metric's states, whatever its value.
+func (h *shelf) pollsBeside(l *line, metric string) (polls []identities.History) {
 	var names []string
-	for _, state := range states {
+	for _, state := range l.series {
+		if state.Metric != metric {
+			continue
+		}
 		for name := range h.identity(state).Rest.All() {
 			if !slices.Contains(names, name) {
 				names = append(names, name)
 			}
 		}
 	}
-	all := states[0].line.series
-	for _, s := range all {
+	for _, s := range l.series {
 		isNew := !slices.ContainsFunc(polls, func(h identities.History) bool { return h.Metric == s.Metric })
-		isPolled := s.beats >= fewBeats && s.Metric != states[0].Metric
+		isPolled := s.beats >= fewBeats && s.Metric != metric
 		if isNew && isPolled && slices.ContainsFunc(names, func(name string) bool { return s.Labels.Get(name) != "" }) {
 			polls = append(polls, h.history(s.line, s.Metric))
 		}

@@ -35,10 +35,16 @@ func (s *series) after(dropped *series) *series {
 	return s
 }
 
-// resume takes the dates of the samples before and after a pause.
-func (s *series) resume(last, next int64) {
+// beginAnew is for a replaced state that is sent again. Its earlier words were of another turn, and so ran beside nothing.
+func (s *series) beginAnew() {
+	s.line.earlier = slices.DeleteFunc(s.line.earlier, func(one spell) bool { return one.of == s })
+	s.since = 0
+}
+
+// resume takes the dates of the samples before and after a pause, and the step before that. Another series may have begun in its last poll.
+func (s *series) resume(last, next, step int64) {
 	l := s.line
-	if l.changedAt > last && len(l.earlier) < mostEarlier {
+	if l.changedAt > last-step/2 && len(l.earlier) < mostEarlier {
 		l.earlier = append(l.earlier, spell{s, s.since, last})
 		s.since, l.changedAt = next, max(l.changedAt, next)
 	}
@@ -53,6 +59,13 @@ func (s *series) spells(yield func(first, last int64) bool) {
 	}
 	last := s.values[s.newest()].at
 	yield(min(s.since, last), last)
+}
+
+func (s *series) firstKnown() int64 {
+	for first := range s.spells {
+		return first
+	}
+	return s.since
 }
 
 // whole returns all a series' spells as one.
@@ -72,6 +85,9 @@ func (h *shelf) history(l *line, metric string) identities.History {
 			continue
 		}
 		id := h.identity(s)
+		if s.beganEarlier {
+			history.Forgotten = max(history.Forgotten, s.firstKnown())
+		}
 		for first, last := range s.spells {
 			history.Spells = append(history.Spells, identities.Spell{Part: id.Part, Rest: id.Rest, First: first, Last: last, Step: s.step})
 		}
@@ -80,7 +96,11 @@ func (h *shelf) history(l *line, metric string) identities.History {
 }
 
 func (one spell) add(to *relayed.Chunk) {
-	to.Add(&relayed.Entry{Series: one.of.number, At: one.first})
+	first := relayed.Entry{Series: one.of.number, At: one.first}
+	if one.of.beganEarlier && one.first == one.of.firstKnown() {
+		first.Value = identities.BeganEarlier
+	}
+	to.Add(&first)
 	to.Add(&relayed.Entry{Series: one.of.number, At: one.last})
 }
 
@@ -117,7 +137,7 @@ func readSpells(chunk []byte, byNumber map[uint64]*series) error {
 			s.since, s.line.changedAt = e.At, max(s.line.changedAt, e.At)
 		default:
 			s.line.earlier = slices.DeleteFunc(s.line.earlier, func(one spell) bool { return one.of == s })
-			s.since = e.At
+			s.since, s.beganEarlier = e.At, e.Value == identities.BeganEarlier
 		}
 	})
 }

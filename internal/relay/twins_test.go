@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector"
@@ -138,6 +139,8 @@ func runUntilStopped(jobs ...func(context.Context)) (stop func()) {
 
 func (tw *twins) startRelay() {
 	time.Sleep(time.Millisecond) // Each run numbers its series from the time of its start.
+	time.Sleep(2 * sendPause)
+	synctest.Wait() // The last run's connections use the same credentials.
 	r := must.Get(New(Config{Credentials: tw.own, Data: tw.data, Home: tw.home, Logger: slog.New(slog.DiscardHandler)}))
 	r.journal.files.sync = func(*os.File) error { return nil }
 	tw.relay, tw.toRelay = r, r.Handler(collector.Feeds{Naming: feed.DefaultNaming()})

@@ -104,8 +104,8 @@ type Detector struct {
 
 	downtimes      []*downtime                 // by line, as far as any has one: see down.go
 	histories      map[string][]stream.History // by line: see series_polled.go
-	lastEvidence   stream.Evidence             // is kept for its memory
-	skippedLife    map[string]int64            // by line: see read_skipped.go
+	lastEvidence   evidenceCache
+	skippedLife    map[string]int64 // by line: see read_skipped.go
 	watchDowntimes func(line string, record []byte)
 
 	verdicts verdicts

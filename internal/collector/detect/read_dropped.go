@@ -44,7 +44,7 @@ func (d *Detector) noteOutcome(line int, st *Stream, one stream.Sample, result O
 		d.unmark(line, st)
 	case Crowded:
 		until := d.missedBy(st, at, 0)
-		if d.givesOnChange(st.Metric, st.Labels) {
+		if d.givesOnChange(st.Metric, st.Labels) && !d.repeatsSibling(line, st, one.Value) {
 			until = untilAccepted
 		}
 		d.mark(line, st, result, until)
@@ -64,6 +64,15 @@ func (d *Detector) noteOutcome(line int, st *Stream, one stream.Sample, result O
 		}
 	case Ignored, Doubled:
 	}
+}
+
+// repeatsSibling reports whether a state with no room only says what its port has said under other labels, as after a rename.
+func (d *Detector) repeatsSibling(line int, st *Stream, value float64) bool {
+	id, known := d.ids[st.Metric]
+	return known && st.identified && slices.ContainsFunc(d.group(line, id, st.id.Part), func(r ref) bool {
+		m, o := d.bound(r)
+		return m.role == linkState && m.failure(value) == 0 && o.Source.Newest.Value == value
+	})
 }
 
 // missedBy takes a stream's dropped sample, and returns when two more will be overdue. Its series is polled at some interval, or 0.

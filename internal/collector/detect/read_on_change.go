@@ -352,6 +352,7 @@ func (d *Detector) withHeldStates(b *batch, id MetricID, samples []sample) []sam
 			samples = append(samples, again)
 		}
 	}
+	d.dropEvidence()
 	return slices.DeleteFunc(samples, func(s sample) bool {
 		r := ref{int32(id), int32(s.slot)}
 		return d.isReplaced(r) || d.awaitsReview(r, b.start)

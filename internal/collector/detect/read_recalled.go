@@ -21,8 +21,8 @@ func (d *Detector) Recall(line int, st *Stream, s Sample, replaced bool) Outcome
 	s.held = true
 	result := d.Take(line, st, s)
 	d.noteHeld(st, replaced)
-	if replaced {
-		d.bequeathAtOnce(line)
+	if replaced && st.generation == d.generation && st.refusal == Taken {
+		d.bequeathAtOnce(st.ref)
 	}
 	return result
 }

@@ -113,6 +113,9 @@ func (d *Detector) Take(line int, st *Stream, s Sample) Outcome {
 	if s.Freshness == stream.Bygone {
 		if refusal == Taken {
 			d.noteOldPoll(line, st, min(cmp.Or(s.Follows, at), at), at)
+			if s.Follows != 0 && s.Value == stream.BeganEarlier {
+				d.forgetPolls(line, st.Metric, s.Follows)
+			}
 		}
 		return Late
 	}
@@ -163,6 +166,9 @@ func (d *Detector) takeOwn(line int, st *Stream, s Sample) Outcome {
 	result := d.admit(line, st, stream.Sample{Time: at, Value: s.Value}, s, refusal)
 	if s.Freshness != stream.Fresh && refusal == Taken {
 		d.followSkipped(line, st, s, at)
+	}
+	if result == Crowded && s.Word != "" {
+		s.Value, _ = d.readWord(st, s.Word)
 	}
 	if noNews := s.held && result == Late; s.Freshness != stream.ReadBack && !noNews {
 		d.noteOutcome(line, st, stream.Sample{Time: at, Value: s.Value}, result)
@@ -499,7 +505,7 @@ func (d *Detector) takeOver(st *Stream) Outcome {
 	d.rename(int(o.Line), MetricID(st.ref.metric), st.id.Part)
 	result := d.release(st)
 	if o.Source.Former != nil {
-		d.bequeathAtOnce(int(o.Line))
+		d.bequeathAtOnce(st.ref)
 	}
 	return result
 }

@@ -31,11 +31,49 @@ func (d *Detector) noteSpell(line int, metric string, spell stream.Spell) {
 	all[at].Add(spell)
 }
 
-// spell is the time for which a series has had its present labels. 0.7.0 did not save when that began.
-func (o *binding) spell() stream.Spell {
-	spell := o.Source.Spell()
-	spell.First = cmp.Or(spell.First, o.earliest())
-	return spell
+func (o *binding) spell() stream.Spell { return o.Source.Spell() }
+
+// migrateSpells follows a load. Earlier versions did not save since when a series had its labels, so a polled one counts from its last sample, and shows nothing of the time before.
+func (d *Detector) migrateSpells() {
+	for _, m := range d.metrics {
+		for slot := range m.bindings {
+			o := &m.bindings[slot]
+			if o.Source.Since != 0 || o.Source.Newest.Time == 0 {
+				continue
+			}
+			if !showsLabels(&m.config) {
+				o.Source.Since = o.earliest()
+				continue
+			}
+			o.Source.Since = o.Source.Newest.Time
+			if d.hasStateOnChange(int(o.Line)) {
+				d.noteSource(m, o)
+				d.forgetPolls(int(o.Line), m.name, o.Source.Since)
+			}
+		}
+	}
+}
+
+// forgetPolls says that a metric's history is not whole up to some time.
+func (d *Detector) forgetPolls(line int, metric string, until int64) {
+	past := d.histories[d.lines[line]]
+	if at := slices.IndexFunc(past, func(h stream.History) bool { return h.Metric == metric }); at >= 0 {
+		past[at].Forgotten = max(past[at].Forgotten, until)
+	}
+}
+
+// beginAnew is for a replaced state that is sent again. Its earlier words were of another turn, and so ran beside nothing.
+func (d *Detector) beginAnew(r ref) {
+	m, o := d.bound(r)
+	o.Source.BeginSpell()
+	past := d.histories[d.lines[o.Line]]
+	if at := slices.IndexFunc(past, func(h stream.History) bool { return h.Metric == m.name }); at >= 0 {
+		past[at].Spells = slices.DeleteFunc(past[at].Spells, func(s stream.Spell) bool { return s.Part == o.Source.Part && s.Rest == o.Source.Rest })
+	}
+}
+
+func (d *Detector) hasStateOnChange(line int) bool {
+	return slices.ContainsFunc(d.index[line].refs, func(r ref) bool { return d.metrics[r.metric].config.OnChange })
 }
 
 // noteSource remembers a series' labels, which it may be about to lose.
@@ -66,7 +104,6 @@ func (d *Detector) notePolls(line int, metric string, polls stream.Spell) {
 			if !o.Claimed || o.Source.Newest.Time == 0 || o.Source.Part != polls.Part || o.Source.Rest == polls.Rest {
 				continue
 			}
-			o.Source.Since = cmp.Or(o.Source.Since, o.earliest())
 			if ended, yields := o.Source.Yield(polls.First); yields {
 				d.noteSpell(line, metric, ended)
 			}
@@ -75,11 +112,24 @@ func (d *Detector) notePolls(line int, metric string, polls stream.Spell) {
 	d.noteSpell(line, metric, polls)
 }
 
+// An evidenceCache has that of one line's metric, for as long as no sample can come. Whatever asks for any begins by dropping it.
+type evidenceCache struct {
+	stream.Evidence
+	line, metric int32
+	valid        bool
+}
+
+func (d *Detector) dropEvidence() { d.lastEvidence.valid = false }
+
 // evidence returns what a line's past shows about one metric's states. It is valid until the next call.
 func (d *Detector) evidence(state ref) *stream.Evidence {
 	own, o := d.bound(state)
-	e, past := &d.lastEvidence, d.histories[d.lines[o.Line]]
-	e.Words, e.Polls = e.Words[:0], e.Polls[:0]
+	cache, e, past := &d.lastEvidence, &d.lastEvidence.Evidence, d.histories[d.lines[o.Line]]
+	if cache.valid && cache.line == o.Line && cache.metric == state.metric {
+		return e
+	}
+	cache.line, cache.metric, cache.valid = o.Line, state.metric, true
+	e.Reset()
 	pollsOf := func(metric string) *stream.History {
 		at := slices.IndexFunc(e.Polls, func(h stream.History) bool { return h.Metric == metric })
 		if at < 0 {
@@ -120,7 +170,7 @@ func (d *Detector) savedHistories() map[string][]stream.History {
 	saved := map[string][]stream.History{}
 	for line, name := range d.lines {
 		past := d.histories[name]
-		if past != nil && slices.ContainsFunc(d.index[line].refs, func(r ref) bool { return d.metrics[r.metric].config.OnChange }) {
+		if past != nil && d.hasStateOnChange(line) {
 			saved[name] = past
 		}
 	}

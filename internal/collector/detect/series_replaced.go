@@ -13,9 +13,22 @@ import (
 
 const lastWord = int64(stream.LastWord)
 
-// reviewReplaced follows each window, for such a state that has siblings.
+// reviewReplaced follows each window, for each such state that has siblings. A line's are all reviewed with its first, since they share their evidence.
 func (d *Detector) reviewReplaced(r ref, siblings []ref) {
+	if r != siblings[0] {
+		return
+	}
+	d.dropEvidence()
+	for _, state := range siblings {
+		d.reviewState(state, siblings)
+	}
+}
+
+func (d *Detector) reviewState(r ref, siblings []ref) {
 	m, o := d.bound(r)
+	if hidesNothing := m.role == linkState && m.failure(o.Source.Newest.Value) == 0; o.rare().Replaced && hidesNothing {
+		return
+	}
 	if o.rare().revived {
 		o.editRare().revived = false
 		d.rename(int(o.Line), MetricID(r.metric), o.Source.Part)
@@ -81,18 +94,26 @@ func (d *Detector) bequeathReach(r ref, siblings []ref) {
 	}
 }
 
-// bequeathAtOnce is for a line whose polls have just taken new labels. The review comes after this window's verdict, which must not overlook a link that is down.
-func (d *Detector) bequeathAtOnce(line int) {
-	for _, r := range d.index[line].refs {
+// bequeathAtOnce is for a series that has just taken new labels, or been called replaced. The review comes after this window's verdict,
+// which must not overlook a link that is down. A line's other ports have series of their own.
+func (d *Detector) bequeathAtOnce(changed ref) {
+	_, its := d.bound(changed)
+	d.dropEvidence()
+	for _, r := range d.index[its.Line].refs {
 		m, o := d.bound(r)
-		if !o.sibling || !o.onChange(m) || o.rare().Replaced || o.Source.Newest.Time == 0 {
+		samePort := o.Source.Part == its.Source.Part || o.Source.Part == "" || its.Source.Part == ""
+		if !o.sibling || !o.onChange(m) || o.rare().Replaced || o.Source.Newest.Time == 0 || !samePort {
 			continue
 		}
 		if _, s, _ := d.view(r); s.Reader.LastTime == 0 {
 			d.noteWorked(r, o.Source.Newest)
 		}
-		if _, s, _ := d.view(r); s.Reach >= justReached {
-			siblings, _ := d.siblings(line, MetricID(r.metric))
+		siblings, _ := d.siblings(int(o.Line), MetricID(r.metric))
+		isDown := func(other ref) bool {
+			heir := &m.bindings[other.slot].Source
+			return other != r && heir.Part == o.Source.Part && m.role == linkState && m.failure(heir.Newest.Value) > 0
+		}
+		if _, s, _ := d.view(r); s.Reach >= justReached && slices.ContainsFunc(siblings, isDown) {
 			d.bequeathReach(r, siblings)
 		}
 	}
@@ -205,6 +226,9 @@ func (d *Detector) noteReadBack(r ref, first bool, freshness stream.Freshness) {
 		return
 	}
 	own := o.editRare()
+	if own.Replaced {
+		d.beginAnew(r)
+	}
 	own.revived = own.revived || own.Replaced
 	own.OnlyReadBack, own.Replaced, own.held = false, false, heldCurrent
 	if !first || !o.sibling {

@@ -165,6 +165,8 @@ func (d *Detector) Load(data []byte) error {
 		d.register(m)
 	}
 	d.reindex()
+	d.histories = h.Histories
+	d.migrateSpells()
 	for id, m := range d.metrics {
 		if was := m.savedUnder; was != nil && was.Sum != termsOf(m.config).Sum {
 			d.convert(MetricID(id), *was)
@@ -172,7 +174,6 @@ func (d *Detector) Load(data []byte) error {
 	}
 	maps.Copy(d.relabelled, h.Relabelled)
 	maps.Copy(d.marks, h.Marks)
-	d.histories = h.Histories
 	d.rearrange()
 	d.loadDowntimes(h.Downtimes)
 	d.restoreWaiting(h.waiting)

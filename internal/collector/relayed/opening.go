@@ -152,13 +152,13 @@ func (in *intake) readNames(body []byte, to map[string]bool) error {
 
 // tellOfSpells takes a KindSpells.
 func (in *intake) tellOfSpells(chunk []byte) error {
-	first, entries := int64(0), 0
+	first, entries := Entry{}, 0
 	err := ReadChunk(chunk, func(e *Entry) {
 		entries++
 		if entries%2 == 1 {
-			first = e.At
+			first = *e
 		} else if series := in.find(e); series != nil && in.opening.stated[series.Line] {
-			in.batch = append(in.batch, feed.Sample{Series: &series.Series, Time: time.Unix(0, e.At), Freshness: stream.Bygone, Follows: first})
+			in.batch = append(in.batch, feed.Sample{Series: &series.Series, Time: time.Unix(0, e.At), Value: first.Value, Freshness: stream.Bygone, Follows: first.At})
 		}
 		if len(in.batch) >= batchSize {
 			in.deliver()

@@ -44,6 +44,7 @@ const (
 	// KindReplaced is like KindHeld.
 	KindReplaced wire.Kind = 107
 	// KindSpells has a chunk with two entries for each spell of a series: the times of its first sample and its last.
+	// The first has the value stream.BeganEarlier if that may not be all.
 	KindSpells wire.Kind = 108
 	// KindCrowded is like KindLines.
 	KindCrowded wire.Kind = 109

@@ -19,7 +19,20 @@ func (s *Spell) value(name string) string { return cmp.Or(s.Rest.Get(name), s.Pa
 func (s *Spell) sameLabels(other *Spell) bool { return s.Rest == other.Rest && s.Part == other.Part }
 
 // fills reports whether a spell has had two polls, and lies wholly between two times. One poll may be of a slower link beside the others.
-func (s *Spell) fills(from, to int64) bool { return from < s.First && s.First < s.Last && s.Last < to }
+// A longer spell may share its first and last polls, as in a rolling update.
+func (s *Spell) fills(from, to int64) bool {
+	if s.Last-s.First > s.Step+s.Step/2 {
+		return from < to && from-s.Step/2 <= s.First && s.Last <= to+s.Step/2
+	}
+	return from < s.First && s.First < s.Last && s.Last < to
+}
+
+// overlaps reports whether two spells have more in common than one's last poll and the other's first.
+func (s *Spell) overlaps(other *Spell) bool {
+	onePoll := min(max(s.Step, other.Step)/2, int64(LastWord))
+	precedes := func(a, b *Spell) bool { return a.Last < b.First || a.Last <= b.First+onePoll && a.First < b.First }
+	return !precedes(s, other) && !precedes(other, s)
+}
 
 func (s *Spell) join(other *Spell) {
 	if other.Last > s.Last {
@@ -31,11 +44,14 @@ func (s *Spell) join(other *Spell) {
 	s.First = min(s.First, other.First)
 }
 
+// BeganEarlier is the value of a bygone sample whose spell may have begun before its known start.
+const BeganEarlier = 1
+
 // A History has the spells of one metric of a line. Exported fields are saved.
 type History struct {
 	Metric string
 	Spells []Spell
-	// Forgotten is the end of the last spell that had to go. Whatever ended by then may have had another beside it.
+	// Forgotten is the end of the last spell that had to go, or that an earlier release did not note. Whatever ended by then may have had another beside it.
 	Forgotten int64
 }
 
@@ -93,7 +109,7 @@ func (h *History) turns(name, value string) []Spell {
 	turns := own[:1]
 	for _, s := range own[1:] {
 		last := &turns[len(turns)-1]
-		if slices.ContainsFunc(others, func(other Spell) bool { return other.fills(last.Last, s.First) }) {
+		if s.First > last.Last && slices.ContainsFunc(others, func(other Spell) bool { return other.fills(last.Last, s.First) }) {
 			turns = append(turns, s)
 		} else {
 			last.join(&s)

@@ -75,6 +75,9 @@ func (src *Source) TakesTurns(r *Rival, s Sample) bool {
 
 const paused = math.MaxInt64
 
+// BeginSpell has the next sample begin one.
+func (src *Source) BeginSpell() { src.Since = paused }
+
 // Spell returns the source's present one.
 func (src *Source) Spell() Spell {
 	return Spell{Part: src.Part, Rest: src.Rest, First: min(src.Since, src.Newest.Time), Last: src.Newest.Time, Step: src.step}

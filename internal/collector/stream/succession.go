@@ -9,7 +9,7 @@ import (
 // To take a dead link for replaced hides a fault, so that needs proof. Relays and collectors ask for the same, in each label in which the two differ:
 //
 //   - Some polled metric of the line has gone from the old value to the new.
-//   - No polled metric has had both at one time.
+//   - No polled metric has had both at one time, but for a single poll as they changed.
 //   - Nor have the states: none had the new value until the old one's last word, unless the labels have only gone back to it.
 
 // LastWord is how far apart the words of one event may come: an old modem's last and a new one's first, or the states that begin a subscription.
@@ -32,6 +32,47 @@ type Evidence struct {
 	Words []Spell
 	// Polls has the line's polled metrics.
 	Polls []History
+
+	// changes has what Polls shows of each change of a label that has been asked about. All of a line's ports ask about the same.
+	changes map[labelChange]finding
+}
+
+type labelChange struct{ name, from, to string }
+
+// A finding is what a line's polled metrics show of one change.
+type finding struct {
+	overlapped, begun bool
+	// over has the metrics that have completed it.
+	over []change
+}
+
+// Reset empties it, and keeps its memory.
+func (e *Evidence) Reset() {
+	e.Words, e.Polls = e.Words[:0], e.Polls[:0]
+	clear(e.changes)
+}
+
+func (e *Evidence) find(label labelChange) finding {
+	found, known := e.changes[label]
+	if known {
+		return found
+	}
+	for i := 0; i < len(e.Polls) && !found.overlapped; i++ {
+		polls := &e.Polls[i]
+		if !polls.has(label.name, label.from) || !polls.has(label.name, label.to) {
+			continue
+		}
+		c := change{polls.turns(label.name, label.from), polls.turns(label.name, label.to), polls.Forgotten}
+		found.overlapped, found.begun = c.overlaps(), found.begun || c.hasBegun()
+		if c.hasBegun() && c.isOver() {
+			found.over = append(found.over, c)
+		}
+	}
+	if e.changes == nil {
+		e.changes = map[labelChange]finding{}
+	}
+	e.changes[label] = found
+	return found
 }
 
 // MayGoOn reports whether a state has spoken at about another's last word, or later. It is asked before Relate.
@@ -62,45 +103,36 @@ func (e *Evidence) relateIn(name string, old, next Spell) Relation {
 			next.First = min(next.First, word.First)
 		}
 	}
-	changing, changed, agreed := false, false, false
-	for i := range e.Polls {
-		polls := &e.Polls[i]
-		if !polls.has(name, from) || !polls.has(name, to) {
-			continue
-		}
-		c := change{polls.turns(name, from), polls.turns(name, to)}
-		if c.overlaps() {
-			return Beside
-		}
-		changing = changing || c.hasBegun(polls.Forgotten)
-		if c.hasBegun(polls.Forgotten) && c.isOver() {
-			changed, agreed = true, agreed || c.explains(old, next)
-		}
-	}
-	switch {
-	case agreed:
-		return Replaced
-	case changed:
+	knowsWhole := func(c change) bool { return next.First > c.forgotten }
+	switch found := e.find(labelChange{name, from, to}); {
+	case found.overlapped:
 		return Beside
-	case changing:
+	case slices.ContainsFunc(found.over, func(c change) bool { return c.explains(old, next) }):
+		return Replaced
+	case slices.ContainsFunc(found.over, knowsWhole):
+		return Beside
+	case found.begun && found.over == nil:
 		return Changing
 	}
 	return Unproven
 }
 
 // A change has one metric's turns with two values of a label. Neither list is empty.
-type change struct{ old, next []Spell }
+type change struct {
+	old, next []Spell
+	forgotten int64
+}
 
 func (c change) overlaps() bool {
 	return slices.ContainsFunc(c.old, func(old Spell) bool {
-		return slices.ContainsFunc(c.next, func(next Spell) bool { return old.First <= next.Last && next.First <= old.Last })
+		return slices.ContainsFunc(c.next, func(next Spell) bool { return old.overlaps(&next) })
 	})
 }
 
-// hasBegun reports whether the new value has been polled since the old, at a time of which all is known.
-func (c change) hasBegun(forgotten int64) bool {
-	ended := c.old[len(c.old)-1].Last
-	return c.next[len(c.next)-1].First > ended && ended > forgotten
+// hasBegun reports whether the new value has had the last turn of the two, from a time of which all is known.
+func (c change) hasBegun() bool {
+	old := c.old[len(c.old)-1]
+	return c.next[len(c.next)-1].First > old.First && old.Last > c.forgotten
 }
 
 // isOver reports whether the new value has been polled twice since the old, which has missed a poll meanwhile.
@@ -116,17 +148,8 @@ func (c change) explains(old, next Spell) bool {
 	if next.First >= old.Last-slack {
 		return true
 	}
-	// Otherwise the labels must have gone back to those of an earlier turn, in which the next state had its first word.
-	began, returned := c.old[len(c.old)-1].First, c.next[len(c.next)-1].First
-	hadTurn := c.next[0].Last < began && c.isTurnOfNext(next.First)
-	beganInItsTurn := !c.isTurnOfNext(old.First) || !c.isTurnOfNext(old.First+slack)
-	keptToItsTurn := beganInItsTurn && old.Last-slack <= returned
-	return hadTurn && keptToItsTurn
-}
-
-// isTurnOfNext reports whether the first poll since some time had the new value.
-func (c change) isTurnOfNext(at int64) bool {
-	since := func(s Spell) bool { return s.Last >= at }
-	old, next := slices.IndexFunc(c.old, since), slices.IndexFunc(c.next, since)
-	return next >= 0 && (old < 0 || c.next[next].First < c.old[old].First)
+	// Otherwise the labels must have gone back to those of an earlier turn. Its words may bear any earlier date, since a device stamps its last change.
+	first, returned := c.next[0], c.next[len(c.next)-1].First
+	hadTurn := first.First < c.old[len(c.old)-1].First && next.First <= first.Last+slack
+	return hadTurn && old.Last-slack <= returned
 }
