@@ -19,7 +19,7 @@ Every wrong answer had one form. It was known when the old polls had ended, and 
 
 ## The rule
 
-`stream.Evidence.Relate` has it. In each label in which two states differ, some polled metric has gone from the old value to the new, and none has had both at once. Nor has the new state spoken before the old one's last word.
+`stream.Evidence.Relate` has it. In each label in which two states differ, some polled metric has gone from the old value to the new, and none has had both at once, but for one poll as they changed. Nor has the new state spoken before the old one's last word.
 It has four answers, and not two. A finding stands when its proof is gone, and falls when the two turn out to have run side by side. While the polls are just changing, a contradiction blinds the line.
 
 The evidence is kept whole, or known not to be. A collector saves it, and notes up to when it has forgotten any. A relay journals when each series was sent, keeps the stopped series that matter, and sends all that to its members. They decide for themselves, and can overrule it.
@@ -33,10 +33,20 @@ The evidence is kept whole, or known not to be. A collector saves it, and notes 
 - A link whose first word under new labels was down read healthy for a window or two.
 - A series that came back after another had had its turn seemed to have run all along.
 
+## What a tester found
+
+Its first form had five regressions, none in a release: [see their entry](bugs/the-rule-for-replaced-states-tested.md).
+
+## Results
+
+`audit/routes` passed all of 84 unused seeds from 3000 and 180 from 4000, on two builds from before those fixes. There was no time for a thousand.
+The year of churn passed with 10,000 lines. With 100,000 it was stopped after day 208 for lack of time. It had lost no state, and held 3.6 million series in 721 to 763 MiB from day 26 on.
+
 ## What is left
 
 A backup whose counters and first state both begin as the first link dies has the samples of a replaced modem, and is taken for one.
-A rename whose polls overlap proves nothing, so a fault that ends after it leaves its line blind or alerting until it is accepted.
+So is a second link that begins one poll before the first dies, or that has had the counters before and gets them back.
+A rename whose polls overlap by two or more proves nothing, so a fault that ends after it leaves its line blind or alerting until it is accepted.
 A line is still blind, and does not alert, if its second link's first word comes after the first has died. That is about 30% of the tester's lines with two links, since a rename with an overlap looks the same.
 
 ## What it costs

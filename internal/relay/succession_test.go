@@ -236,3 +236,28 @@ func TestKnownIssueACrashBehindARelayRepeatsAFaultThatHadJustEnded(t *testing.T)
 		knownbug.Shows(t, strings.Contains(got[9:], "A"), "a line that was repaired in the eighth window reads %s", got)
 	})
 }
+
+// The window closes amid the poller's backlog, whose first write is from before the fault.
+func TestALineIsNotHealthyJustAfterItsRelayHasReturned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tw := newTwins(t, "version: 1", "L0")
+		poll := func(at time.Time) { tw.write(fmt.Sprintf("ifOperStatus,line=L0 value=1 %d", at.UnixNano())) }
+		for range 5 {
+			tw.at(time.Second)
+			poll(time.Now())
+			tw.close()
+		}
+		tw.stopRelay()
+		stopped := time.Now()
+		for range 3 {
+			tw.close()
+		}
+		tw.at(twinWindow - 1900*time.Millisecond)
+		tw.startRelay()
+		tw.at(twinWindow - time.Millisecond*100)
+		poll(stopped.Add(time.Second))
+		if _, member := tw.close(); member != "b" {
+			t.Errorf("it reads %s", member)
+		}
+	})
+}

@@ -63,6 +63,8 @@ type subscription struct {
 	// away says that a connection has failed since it last caught up. returned is when it last did so after that, or after it was behind.
 	away     atomic.Bool
 	returned atomic.Int64
+	// backlogUntil is a little after its return from an outage. The pollers may still be sending what they had kept, oldest first.
+	backlogUntil atomic.Int64
 
 	// These need the subscriber's lock. lines is replaced, and never changed.
 	lines map[string]bool
@@ -233,7 +235,11 @@ func (s *Subscriber) longestLag() time.Duration { return 5 * s.pingEvery() / 2 }
 func (s *Subscriber) noteCaughtUp(sub *subscription, sent time.Duration) {
 	now := s.uptime()
 	before := time.Duration(sub.caughtUp.Load())
-	if wasAway := sub.away.Load() || before != 0 && now-before > s.longestLag(); wasAway {
+	wasBehind := before != 0 && now-before > s.longestLag()
+	if wasBehind {
+		sub.backlogUntil.Store(int64(now + s.pingEvery()))
+	}
+	if wasBehind || sub.away.Load() {
 		sub.returned.Store(int64(now))
 	}
 	sub.away.Store(false)
@@ -275,7 +281,7 @@ func (s *Subscriber) Behind() map[string]Lag {
 	for _, sub := range s.subscriptions {
 		caughtUp := time.Duration(sub.caughtUp.Load())
 		by := now - max(caughtUp, sub.since) + 1
-		if caughtUp == 0 || by > s.longestLag() {
+		if caughtUp == 0 || by > s.longestLag() || now < time.Duration(sub.backlogUntil.Load()) {
 			for line := range sub.lines {
 				lags[line] = Lag{sub.Name, by, "does not answer, or is behind"}
 			}
