@@ -15,7 +15,7 @@ Of the tester's 400 random lines behind a relay, 2 to 4 with a dead link read he
 
 ## Seed 1 of the routes
 
-It failed in 3 runs of 7. A relay came back half a second before a close, and a dead line read healthy for that window. By reading, the window closed amid the poller's backlog.
+It failed in 4 runs of 10, and in 1 of 4 on b84e5594. A relay came back half a second before a close, and a dead line read healthy for that window. The poller sent its backlog at the very instant of that close.
 A member that has been behind now calls its relay's lines healthy only one ping after its return, which is at most 2 s. `TestALineIsNotHealthyJustAfterItsRelayHasReturned` guards that.
 
 ## Still open
