@@ -65,13 +65,8 @@ func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error])
 			named.match(line)
 		}
 	}
-	for _, line := range contested {
-		if named := listed.byName[line.Line]; renamed[named] {
-			named.awaitsName, unlisted = true, append(unlisted, line)
-		} else {
-			named.match(line)
-		}
-	}
+	passedOn := listed.award(contested, renamed)
+	unlisted = append(unlisted, passedOn...)
 	for _, e := range listed.entries {
 		if e.err == nil && !e.found { // The cluster would refuse the whole edit.
 			e.err = topology.CheckNewLine(e.row.Line)
@@ -88,7 +83,6 @@ func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error])
 		switch {
 		case e.err != nil:
 			plan.Skipped = append(plan.Skipped, fmt.Errorf("NetBox's object %d (line %.200q): %w", e.id, e.row.Line, e.err))
-		case e.awaitsName && !e.found: // A new device has taken its former line.
 		case e.agrees:
 			plan.Unchanged++
 		default:
@@ -98,7 +92,38 @@ func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error])
 	if n := len(plan.Retire); n > 1 && float64(n) > massRetirement*float64(own) || own > 0 && len(unlisted) == own {
 		plan.Risk = fmt.Errorf("NetBox no longer lists %d of its %d lines, such as %q", len(unlisted), own, unlisted[0].Line)
 	}
+	if n := len(passedOn); n > 2 && float64(n) > massRetirement*float64(own) {
+		plan.Risk = fmt.Errorf("the names of %d of its %d lines, such as %q, have passed to other objects: if NetBox's ids have changed, first empty the lines' %s", n, own, passedOn[0].Line, ObjectLabel)
+	}
 	return plan, nil
+}
+
+// award gives each of some lines to the other object that now has its name, if that has its address or no line of its own.
+// Its former object is then left with none, so a shift of NetBox's ids changes no line. It returns the lines that stay with their objects.
+func (l listing) award(contested []client.Line, renamed map[*entry]bool) (staying []client.Line) {
+	claimed := map[*entry]client.Line{}
+	for _, line := range contested {
+		claimed[l.byName[line.Line]] = line
+	}
+	for _, line := range contested {
+		named := l.byName[line.Line]
+		hasItsAddress := named.row.Address != nil && line.Address != "" && named.row.Address.String() == line.Address
+		if renamed[named] && !hasItsAddress {
+			continue
+		}
+		for line, open := claimed[named]; open; line, open = claimed[named] {
+			named.match(line)
+			delete(claimed, named)
+			named = l.objectOf(line)
+			delete(renamed, named)
+		}
+	}
+	for _, line := range contested {
+		if named := l.byName[line.Line]; !named.found {
+			named.awaitsName, staying = true, append(staying, line)
+		}
+	}
+	return staying
 }
 
 func (s Sync) faultyLines() (map[string]bool, error) {

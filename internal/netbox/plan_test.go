@@ -136,3 +136,36 @@ func TestALineStaysWithItsDeviceWhenNamesPassAmongThem(t *testing.T) {
 		}
 	}
 }
+
+// NetBox is rebuilt. Where the sync has no addresses to go by, ids in a new order look like names that have passed among devices.
+func TestNewIDsChangeNoLineUnlessSomebodyAcceptsThat(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		s, random, lines := newStandIn(t, 12), rand.New(rand.NewPCG(seed, 2)), inventory{}
+		addressed, shuffled := seed%3 == 0, seed%3 < 2
+		if !addressed {
+			s.sync.Columns = map[string]string{"address": ""}
+		}
+		gone := random.IntN(len(s.devices) - 1)
+		s.devices = slices.Delete(s.devices, gone, gone+1)
+		lines.follow(must.Get(s.plan(t, nil)))
+		if shuffled {
+			random.Shuffle(len(s.devices), func(a, b int) { s.devices[a], s.devices[b] = s.devices[b], s.devices[a] })
+		}
+		for at, d := range s.devices {
+			d["id"] = at + 1
+		}
+		plan := must.Get(s.plan(t, slices.Collect(maps.Values(lines))))
+		if shuffled && !addressed && (plan.Risk != nil || len(plan.Kept) == 2) { // Two are taken for a swap.
+			continue
+		}
+		if plan.Risk != nil || len(plan.Retire)+len(plan.Kept) > 0 {
+			t.Fatalf("seed %d: %+v", seed, plan)
+		}
+		for _, row := range plan.Put {
+			if row.Address != nil && row.Address.String() != lines[row.Line].Address {
+				t.Errorf("seed %d: %s gets the address %v", seed, row.Line, row.Address)
+			}
+		}
+	}
+}

@@ -10,6 +10,6 @@
 
 **Test.** `TestARenamedLineHasJustTheFactsOfTheOldOne`, on 40 random rounds.
 
-**Cost.** A program that renames lines itself now gets the old line's place, labels and limit too.
+**Cost.** A program that renames lines itself now gets the old line's place, labels and limit too. The new sync needs new aggregators, or a renamed line loses those (`v3c-new-sync-on-old-cluster-drops-facts`). The changelog gives that order.
 
 **Left, by reading.** A label or place that is confirmed between the planning of that edit and its commit stays with the retired line. That is milliseconds for a small edit.

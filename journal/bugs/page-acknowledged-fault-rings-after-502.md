@@ -7,6 +7,7 @@
 **Cause.** Any status of 500 or more counted as a post that may have arrived. Such a page fires again, so that it can be ended.
 
 **Fix.** A request for Alertmanager's status goes beside the posts of a page that nobody can have had yet. If both get the same 502 or 503, Alertmanager was down already.
+At first their texts had to be the same too, which a request's id spoilt (`v3c-502-with-request-id-still-rings`). Only Alertmanager's own text for a timeout now leaves the doubt.
 Asking first would have cost every page a round trip. Holding a page back until that request works could lose it.
 
 **Tests.** `TestAnAcknowledgedPageStaysQuietWhenAlertmanagerReturnsBehindAProxy`, which was a known issue.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -112,6 +113,9 @@ func cannotHaveArrived(err error) bool {
 	return unconnected || refused.status != 0 && refused.status < http.StatusInternalServerError && !invalid(err)
 }
 
+// ownTimeout begins the 503 that Alertmanager itself gives for a request that goes on.
+const ownTimeout = "Exceeded configured timeout"
+
 // askAlongside sends another request beside some posts, if they have a page that no Alertmanager can have had yet.
 // It returns a test of whether a post cannot have arrived. That is also so if a proxy has turned both away alike:
 // Alertmanager was then down already.
@@ -130,7 +134,11 @@ func (r *receiver) askAlongside(ctx context.Context, wave []alert) func(error) b
 	return func(err error) bool {
 		refused, _ := errors.AsType[refusal](err)
 		noServer := refused.status == http.StatusBadGateway || refused.status == http.StatusServiceUnavailable
-		return cannotHaveArrived(err) || noServer && errors.Is(answer(), refused)
+		if !noServer || strings.HasPrefix(refused.reason, ownTimeout) {
+			return cannotHaveArrived(err)
+		}
+		other, _ := errors.AsType[refusal](answer())
+		return other.status == refused.status
 	}
 }
 

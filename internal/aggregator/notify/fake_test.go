@@ -121,6 +121,7 @@ func (n network) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, r.Context().Err()
 	case status > 0:
 		answer.WriteHeader(status)
+		fmt.Fprint(answer, r.Method, " has failed") // A proxy's text differs between requests.
 	}
 	return answer.Result(), nil
 }
