@@ -18,4 +18,4 @@
 
 **Cost.** A hash and 8 bytes for each line that a list changes, and one more small command. A feed of labels must pause for a list that would set them back.
 
-**Left.** The first lease after a list's position cannot be told from an older one that was held up, so the list replaces it, as a put does.
+**Left.** The first lease after a list's position cannot be told from an older one that was held up, so the list replaces it, as a put does. This fix also brought [two bugs of its own](lists-beside-other-edits.md).

@@ -55,8 +55,9 @@ func (o *Planner) orderList(ctx context.Context, lines lineEdit) (context.Contex
 	if err != nil {
 		return ctx, nil, err
 	}
+	keys.WholeList()
 	for row, claim := range lines.claims {
-		if since.UndoneBy(row.Line, claim) {
+		if since.UndoneBy(row, claim) {
 			return ctx, nil, state.Refusal(fmt.Sprintf("line %.200q has been edited since this list was sent, and the list would undo that, so nothing was changed: "+
 				"apply a newer list, or this one afresh if it is to replace the edit", row.Line))
 		}

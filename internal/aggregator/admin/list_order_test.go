@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/topology"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -161,4 +162,87 @@ func TestAnOldListIsAppliedIfNoEditHasFollowedIt(t *testing.T) {
 	if left := d.store.Head().Newest().Inventory.Count(); left != 1 {
 		t.Errorf("%d lines are left", left)
 	}
+}
+
+// A lateDesk does something just after the first command that it is given.
+type lateDesk struct {
+	guardedDesk
+	then func()
+}
+
+func (d lateDesk) Submit(ctx context.Context, command state.Command) ([]byte, error) {
+	defer d.then()
+	return d.guardedDesk.Submit(ctx, command)
+}
+
+// Both are planned on one head, and the second commits straight after the first.
+func TestTwoListsAtOnceLeaveOneOfThem(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		d, alone := newDesk(t, 14, 7), newDesk(t, 14, 7)
+		one, two := client.ChangeRequest{Lines: drawList(random), AcceptRisks: true}, client.ChangeRequest{Lines: drawList(random), AcceptRisks: true}
+		planned, ctx, other := d.store.Head(), d.now(), New(d.store, guardedDesk{d}, d.logger)
+		var second error
+		var plan client.ChangePlan
+		apply := sync.OnceFunc(func() { plan, second = other.attempt(ctx, planned, two, state.Mark{}) })
+		d.cluster = lateDesk{guardedDesk{d}, apply}
+		must.Get(d.Change(ctx, one, state.Mark{}))
+		apply()
+		last := one
+		if _, refused := errors.AsType[state.Refusal](second); second != nil && !refused {
+			t.Fatalf("seed %d: %v", seed, second)
+		} else if second == nil && plan.Steps > 0 {
+			last = two
+		}
+		must.Do(alone.change(last))
+		if got, want := placesAndFacts(d.store.Head()), placesAndFacts(alone.store.Head()); !maps.Equal(got, want) {
+			t.Fatalf("seed %d gave %v:\n got %v\nwant %v", seed, second, got, want)
+		}
+	}
+}
+
+// The list changes one part of line-0, or retires it, and an edit has just set one.
+func TestAListIsRefusedOnlyForThePartThatANewerEditHasSet(t *testing.T) {
+	t.Parallel()
+	edits := map[string]client.LinePut{
+		"cable": {Labels: map[string]string{"cable": "x"}}, "duct": {Labels: map[string]string{"duct": "x"}},
+		"node": {Node: new("x")}, "port": {Port: new("x")}, "ping_limit": {PingLimit: new(7.0)},
+	}
+	columns := []string{"cable", "duct", "node", "port", "ping_limit"}
+	list := func(changed string) client.ChangeRequest {
+		text := "line," + strings.Join(columns, ",") + "\n"
+		cells := map[string]string{"cable": "x", "duct": "x", "node": "x", "port": "x", "ping_limit": "7", changed: "9"}
+		if changed != "retired" {
+			text += "line-0"
+			for _, column := range columns {
+				text += "," + cells[column]
+			}
+			text += "\n"
+		}
+		return client.ChangeRequest{Lines: []byte(text + "line-1,x,x,x,x,7\n"), AcceptRisks: true}
+	}
+	for _, changed := range append(columns, "retired") {
+		for stated, put := range edits {
+			d := newDesk(t, 14, 7)
+			must.Do(d.change(list("")))
+			d.cluster, put.Line = guardedDesk{d}, "line-0"
+			first := d.store.Position()
+			must.Get(d.Patch(d.now(), client.InventoryEdit{KnownOnly: true, Put: []client.LinePut{put}}, state.Mark{}))
+			if err := d.applyAsAClient(first, list(changed)); (err != nil) != (changed == stated) {
+				t.Errorf("after an edit of %s, a list that changes %s gave %v", stated, changed, err)
+			}
+		}
+	}
+}
+
+func TestKnownIssueAListUndoesTheFirstAddressAfterItWasSent(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, 14, 7)
+	d.cluster = guardedDesk{d}
+	first, lease := d.store.Position(), client.LinePut{Line: "line-0", Address: new("192.0.2.2")}
+	must.Do(d.putAt(d.now(), lease))
+	must.Do(d.applyAsAClient(first, client.ChangeRequest{Lines: []byte("line,address\nline-0,192.0.2.1\n"), AcceptRisks: true}))
+	wrong := d.differing([]client.LinePut{lease})
+	knownbug.Shows(t, len(wrong) > 0, "the lines that lost their newer addresses are %v", wrong)
 }

@@ -95,13 +95,24 @@ func (s *Store) SinceListWasSent(ctx context.Context) (context.Context, Newer, e
 	return WithFirstTry(WithPosition(ctx, seen), first), newer, err
 }
 
-// UndoneBy reports whether a claim would undo what the edits have done to a line, apart from its address.
-func (n Newer) UndoneBy(line string, own LineClaim) bool {
-	if len(n.keys) == 0 {
+// UndoneBy reports whether a list would undo what the edits have done to a line, apart from its address.
+// The row has only what the list changes. Each label and each level of the place counts by itself.
+func (n Newer) UndoneBy(row *topology.Row, own LineClaim) bool {
+	theirs, named := n.claim(row.Line)
+	switch {
+	case !named:
 		return false
+	case n.CameOrWent(row.Line), own.Sets&theirs.Sets&PingLimitAspect != 0:
+		return true
 	}
-	theirs, _ := n.claim(line)
-	return n.CameOrWent(line) || own.concerns()&theirs.Sets&^AddressAspect != 0 || own == Retiring && n.Listed(line)
+	parts := appendParts(nil, row)
+	if own == Retiring {
+		parts = append(parts, listedPart)
+	}
+	return slices.ContainsFunc(parts, func(part string) bool {
+		surely, perhaps := n.set(row.Line, part)
+		return surely || perhaps
+	})
 }
 
 func (n *Newer) add(r raftlog.Reader, stored LineKeys) error {

@@ -84,6 +84,10 @@ func (m *KeyMaker) Put(row *topology.Row, claim LineClaim) {
 	}
 }
 
+// WholeList marks the keys as those of a whole list. A list also stands for the lines that it leaves as they are, which have no keys.
+// So all lists claim one name that no line can have, and of two that were planned side by side, the second is overtaken.
+func (m *KeyMaker) WholeList() { m.Keys = m.Keys.Add("\x01list", Retiring) }
+
 // mostColumns is more than any edit that the inventory admits has, if it only sets labels. One may remove any number that no line has.
 const mostColumns = 256
 
