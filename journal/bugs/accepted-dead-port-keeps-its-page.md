@@ -29,3 +29,9 @@ Both were left by [the first fix](edge-accept-ignored-by-pinged-port.md) of edge
 **Cost.** If a port is accepted for its light while most of its committee restart, a slight loss that begins in those 15 minutes is accepted too. Its lines' own tests still apply.
 
 **Left.** The wait is not saved, so a second restart before the loss is found forgets it.
+
+## A loss that eases
+
+The tester also saw a port that was accepted at 30% alert again at 8%, which passed for a repair. If over 2% is measured as the acceptance lapses, 1.5 times that now stays accepted. The measured loss alone was too low. `TestAnAcceptedLossThatEasesStaysAccepted` shows it.
+
+**Left.** An accepted port gets no extra pings, so its repair takes minutes to prove. A relapse before that is still accepted.

@@ -9,6 +9,8 @@ These were left open by [the last fix](pings-excuses-never-end.md) of a tester's
 | 15% loss after an outage was found late. | Members save for 3 minutes, an outage uses up their tips, and a tip brought few probes for an hour. | A member that has lost probes itself follows a tip in full. One with no tip left sends 10 probes after a loss, and not 4. |
 | Beside ten framers, healthy modems that count alerted for minutes while they were first measured. | One member's train had a new period to itself. That member took the modem for unlimited, and the silences of the others' trains for the line's own. | A member whose first probes or first train failed expects the others' trains for two rounds. Until then their slots excuse loss, and silences wait out a period. |
 
+The part of the last row about first probes was [undone](v3v-line-down-at-start-flaps-unseen.md), so the figures of false alerts below no longer hold.
+
 ## Result
 
 These are in simulated time, with no stated limit.
@@ -43,9 +45,9 @@ The other rows, and hiders, were not run.
 | End the retests at the first train that fails | A harmless burst spoils one of 3 s too often. |
 | End them only at a second silence | Short periods make none. Such modems got trains for an hour, and were over their budgets in 19 minutes of 160. |
 
-**Tests.** `TestRandomShortOutagesAreNotHealthyThoughOneIsExcused`, `TestARandomOutageWhileAModemIsFirstMeasuredLeavesNoMark`, `TestSlightLossIsFoundSoonAfterAnEarlierFault` and `TestRandomModemsThatCountSeldomAlertWhileALargeCommitteeMeasuresThemBesideFramers`.
+**Tests.** `TestRandomShortOutagesAreNotHealthyThoughOneIsExcused`, `TestARandomOutageWhileAModemIsFirstMeasuredLeavesNoMark` and `TestSlightLossIsFoundSoonAfterAnEarlierFault`.
 
-**Cost.** A line that misses a member's first two probes, and answers within about 12 minutes, is treated by that member as one that may count. With 21 members that lasts 21 minutes, in which its silences wait a minute.
+**Cost.** A line that fails a member's first train is treated by that member as one that may count. With 21 members that lasts 21 minutes, in which its silences wait a minute.
 
 **Open.**
 

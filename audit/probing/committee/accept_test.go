@@ -79,3 +79,22 @@ func TestAnAcceptanceWaitsForTheLossOnlyInMembersThatHaveJustStarted(t *testing.
 		}
 	}
 }
+
+func TestAnAcceptedLossThatEasesStaysAccepted(t *testing.T) {
+	t.Parallel()
+	const perPort = 16
+	for seed, eased := range []float64{0.05, 0.08} {
+		run := New(Config{Lines: access.New(4*perPort, access.Mix{}, uint64(seed)), Seats: 3, Seed: uint64(seed), Topology: Topology{perPort, 2}, StateLimits: true, PlacesOnly: true})
+		harm(run.Lines[:perPort], access.Fault{From: time.Minute, Until: time.Hour, Loss: 0.3})
+		tally(run, 5*time.Minute)
+		run.Accept(perPort)
+		tally(run, time.Minute)
+		harm(run.Lines[:perPort], access.Fault{From: run.Now, Until: time.Hour, Loss: eased})
+		for range 15 * time.Minute / Window {
+			run.Next()
+			if slices.ContainsFunc(run.Places, func(p fdr.PlaceCandidate) bool { return p.Key == run.Topology.Key(0) }) {
+				t.Fatalf("a loss that has eased to %v alerts at %v", eased, run.Now)
+			}
+		}
+	}
+}

@@ -184,3 +184,33 @@ func TestKnownIssueShortOutagesOnANewLineWithBurstsCanStayBlind(t *testing.T) {
 	alerted := len(firstOf(run, Alert, 10*time.Minute))
 	knownbug.Shows(t, alerted < len(lines), "%d of %d lines alert within ten minutes", alerted, len(lines))
 }
+
+// flapsAfterEarlyOutage returns a committee whose lines were down as it began to measure them, and now begin to be for 20 s in 60.
+func flapsAfterEarlyOutage(seats int, from, until time.Duration) *Committee {
+	lines := access.New(8, access.Mix{}, 3)
+	harm(lines, access.Fault{From: from, Until: until, Loss: 1})
+	run := New(Config{Lines: lines, Seats: seats, Seed: 3})
+	tally(run, time.Duration(max(seats/2, 5))*2*Window)
+	harm(run.Lines, access.Fault{From: run.Now, Until: time.Hour, Loss: 1, Flap: 20 * time.Second, Up: 40 * time.Second})
+	return run
+}
+
+// The first verdicts come before a silence is long enough to tell.
+func TestALineThatWasDownAsItsCommitteeStartedIsFoundWhenItFlaps(t *testing.T) {
+	t.Parallel()
+	const noticed = 4
+	for seats, downFor := range map[int]time.Duration{5: 25 * time.Second, 21: 63 * time.Second} {
+		for _, story := range stories(flapsAfterEarlyOutage(seats, 0, downFor), 4*time.Minute) {
+			if !slices.Contains(story, Alert) || !slices.ContainsFunc(story[:noticed], func(v Verdict) bool { return v != Healthy }) {
+				t.Errorf("%d seats: a line reads %v", seats, story)
+			}
+		}
+	}
+}
+
+func TestKnownIssueFlapsAfterAnOutageThatSpoiltTheFirstTrainsCanStayBlind(t *testing.T) {
+	t.Parallel()
+	run := flapsAfterEarlyOutage(11, 12*time.Second, 33*time.Second)
+	alerted := len(firstOf(run, Alert, 8*time.Minute))
+	knownbug.Shows(t, alerted < len(run.Lines), "%d of %d lines alert within eight minutes", alerted, len(run.Lines))
+}

@@ -48,18 +48,18 @@ type silences struct {
 	lastRun     int           // the losses of the latest run that has ended
 	shortRuns   float64       // of losses that were no silence, fading with each answer
 
-	lostFirst  int           // the member's probes before the first that the line answered
-	measuredBy time.Duration // when all members should have had their first trains
-	returnedAt time.Duration // the end of the latest one that a period could have made
-	excused    bool          // a spent count may explain that one
-	recurred   int           // how many of those came one after another, since measuredBy
-	revivedAt  time.Duration // the latest answer that soon followed a check with none
-	doubtUntil time.Duration // The line is not called healthy until then.
-	trainAt    time.Duration // the earliest time for a train that follows one
+	measuredBy  time.Duration // when all members should have had their first trains
+	returnedAt  time.Duration // the end of the latest one that a period could have made
+	lastEndedAt time.Duration // the same, but no train takes it back
+	excused     bool          // a spent count may explain that one
+	recurred    int           // how many of those came one after another, since measuredBy
+	revivedAt   time.Duration // the latest answer that soon followed a check with none
+	doubtUntil  time.Duration // The line is not called healthy until then.
+	trainAt     time.Duration // the earliest time for a train that follows one
 }
 
 func noSilences() silences {
-	return silences{answeredAt: longAgo, watchedFrom: never, measuredBy: never, returnedAt: longAgo, revivedAt: longAgo}
+	return silences{answeredAt: longAgo, watchedFrom: never, measuredBy: never, returnedAt: longAgo, lastEndedAt: longAgo, revivedAt: longAgo}
 }
 
 // acquit takes a train's word that the modem does not count.
@@ -182,9 +182,6 @@ func (l *line) followSilence(f *flight) {
 		s.answeredAt, s.explained, s.grudged, s.watchedFrom = f.sent, false, false, never
 		return
 	}
-	if s.answeredAt == longAgo {
-		s.lostFirst = inRow
-	}
 	if inRow == 1 {
 		s.beganAt, s.explained = f.sent, l.mayHaveRunOut(f.sent)
 		s.troubled = l.watching || l.losses.Likely()
@@ -208,7 +205,8 @@ func (l *line) noteReturn(at time.Duration) {
 	if !again && afterOutages && at >= s.measuredBy {
 		s.recurred = 1
 	}
-	scattered := s.scattered()
+	scattered, soonAfterAnother := s.scattered(), again || at-s.lastEndedAt <= recursWithin
+	s.lastEndedAt = at
 	s.returnedAt, s.excused, s.shortRuns = at, s.explained, 0
 	s.recurred++
 	if !s.explained {
@@ -219,7 +217,7 @@ func (l *line) noteReturn(at time.Duration) {
 		return
 	}
 	// The silence has added to the evidence of partial loss, so all of that goes. If there was other trouble, the line is blind meanwhile.
-	if again || scattered || s.troubled {
+	if soonAfterAnother || scattered || s.troubled {
 		s.doubtUntil = at + recursWithin
 	}
 	l.modem.fell, l.recent = true, recent{}

@@ -252,8 +252,8 @@ func (p *Prober) judgePooled(pings []flight) {
 			lost++
 		}
 	}
-	if pl.accepted.Pair(lost, p.law()) {
-		p.acceptLoss(pl, 0)
+	if left, eased := pl.accepted.Pair(lost, p.law()); eased {
+		p.acceptLoss(pl, left)
 	}
 	pl.scatter.Pair(f.sent, lost, pl.accepted.Law(p.law()))
 	p.acceptAwaited(pl)

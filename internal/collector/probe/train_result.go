@@ -98,13 +98,11 @@ func (p *Prober) learn(l *line, t *train) {
 	case rate >= fewPings:
 		counts = max(m.Counts-1, 0)
 	}
-	// The others' first trains may have spent the modem before this member's first probes. Its own train then came after theirs.
-	cameLate := t.rushed && l.silences.lostFirst > 1 && p.now < l.silences.measuredBy
-	if firstFailed || cameLate { // The other members may need several trains too.
+	if firstFailed { // The other members may need several trains too.
 		l.account.strained = true
 		l.silences.measuredBy = p.now + wholeTrains*l.calendar().round()
 	}
-	if t.rushed && t.spare && !cameLate { // It answered this one amid the others' first trains, so it has room for their later ones.
+	if t.rushed && t.spare { // It answered this one amid the others' first trains, so it has room for their later ones.
 		l.silences.measuredBy = min(l.silences.measuredBy, p.now+l.turn)
 	}
 	if counts == 0 && (m.Counts > 0 || rate < fewPings) {
