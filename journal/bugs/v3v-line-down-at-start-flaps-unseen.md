@@ -21,4 +21,4 @@ These are 16 lines in simulated time, which are later down for 20 s in 60.
 
 **Cost.** On those four hard seeds, 72 of 9,536 verdicts on healthy modems alert again. Without any of that row's fix, 137 do.
 
-**Left.** The retests can delay such an alert by a minute, in which the line is blind. An outage that spoils most members' first trains leaves later flaps only blind, as it did before: `TestKnownIssueFlapsAfterAnOutageThatSpoiltTheFirstTrainsCanStayBlind`.
+**Left.** The case and its control pass, and its lines leave healthy after 15 to 24 s, as before that fix. But the retests still delay their alerts, and they are blind meanwhile. Outages of 10 s in 40 alerted after 92 to 131 s, against 91. Those of 20 s in 60 had not after 180 s, against 131. An outage that spoils most members' first trains leaves later flaps only blind, as it did before: `TestKnownIssueFlapsAfterAnOutageThatSpoiltTheFirstTrainsCanStayBlind`.
