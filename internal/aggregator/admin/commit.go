@@ -16,6 +16,8 @@ import (
 // may never pause for that long. So an intent is brought up to date with those, and not planned again.
 type intent struct {
 	lines lineEdit
+	// wholeList says that the lines come from a whole list, which has keys.
+	wholeList bool
 	// learning is for how many windows the change counts as under way once its lines are in effect.
 	learning int64
 	// move, unless it is nil, was planned with those lines.

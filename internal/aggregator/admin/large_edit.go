@@ -56,7 +56,7 @@ func (o *Planner) commitInSteps(ctx context.Context, planned *state.Head, wanted
 		return state.Plan{}, err
 	}
 	defer e.keepAlive(ctx)()
-	lines, err := e.build(ctx, head, wanted.lines, claims)
+	lines, err := e.build(ctx, head, wanted, claims)
 	if err != nil {
 		return state.Plan{}, err
 	}
@@ -130,8 +130,9 @@ func (e lineEdit) staysOn(lines *topology.Inventory) bool {
 }
 
 // build sends the edit's claims, ids and facts. It returns the edit as it is on the head with which it has begun.
-func (e *largeEdit) build(ctx context.Context, begun *state.Head, planned lineEdit, claims state.Claims) (lines lineEdit, err error) {
-	trim, err := e.store.OrderLargeEdit(ctx, claims, begun.LargeEdit.Begun)
+func (e *largeEdit) build(ctx context.Context, begun *state.Head, wanted intent, claims state.Claims) (lines lineEdit, err error) {
+	planned := wanted.lines
+	trim, err := e.orderAtStart(ctx, begun, wanted, claims)
 	if err == nil {
 		err = e.sendAll(ctx, claims.Steps(e.id))
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/topology"
@@ -17,13 +18,15 @@ import (
 
 // commitChange commits what a request has planned on a head.
 func (o *Planner) commitChange(ctx context.Context, head *state.Head, wanted intent) error {
+	crowded := state.IsRepeat(ctx) && !wanted.lines.Empty() // One command might be overtaken again and again: see orderAtStart.
 	ctx, keys, err := o.orderList(ctx, wanted.lines)
 	if err != nil {
 		return err
 	}
 	named := keys.Keys.Len() > 0
+	wanted.wholeList = named
 	switch {
-	case wanted.lines.inSteps() || named && wanted.move != nil: // A move must overtake older ones, which one command with keys cannot do.
+	case wanted.lines.inSteps() || crowded || named && wanted.move != nil: // A move must overtake older ones, which one command with keys cannot do.
 		_, err = o.commitInSteps(ctx, head, wanted, keys.Finish(true).Sorted(), func(*state.Head) error { return nil }) // Its risks are known already.
 	case named:
 		if _, err = o.commit(state.WithEdited(ctx, keys.Finish(false)), head, wanted); err == nil {
@@ -33,6 +36,28 @@ func (o *Planner) commitChange(ctx context.Context, head *state.Head, wanted int
 		_, err = o.commit(ctx, head, wanted)
 	}
 	return err
+}
+
+// orderAtStart orders an edit in steps, which has just begun. It returns what takes newer edits' facts out of it.
+//
+// Any edit that names a line overtakes a list that adds, retires or rewires it, and a feed may do that on every try. But the lines
+// are held by now. So if they are still as the list found them, it is enough that it undoes nothing, and that no other list has come.
+func (o *Planner) orderAtStart(ctx context.Context, begun *state.Head, wanted intent, claims state.Claims) (func(*topology.Inventory, facts.Edits) facts.Edits, error) {
+	start := begun.LargeEdit.Begun
+	trim, err := o.store.OrderLargeEdit(ctx, claims, start)
+	asPlanned := wanted.wholeList && begun.Newest().Inventory == wanted.lines.before
+	if !asPlanned || !errors.Is(err, state.ErrOvertaken) {
+		return trim, err
+	}
+	var anyList state.KeyMaker
+	anyList.WholeList()
+	if _, err := o.store.OrderLargeEdit(ctx, anyList.Keys.Sorted(), start); err != nil {
+		return nil, err
+	}
+	if _, _, err := o.orderList(ctx, wanted.lines); err != nil {
+		return nil, err
+	}
+	return o.store.OrderLargeEdit(state.WithPosition(ctx, start), claims, start)
 }
 
 // overtakeOlder keeps requests that are held up from the lines that a list has left as they were.

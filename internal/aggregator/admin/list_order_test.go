@@ -183,9 +183,13 @@ func TestTwoListsAtOnceLeaveOneOfThem(t *testing.T) {
 		d, alone := newDesk(t, 14, 7), newDesk(t, 14, 7)
 		one, two := client.ChangeRequest{Lines: drawList(random), AcceptRisks: true}, client.ChangeRequest{Lines: drawList(random), AcceptRisks: true}
 		planned, ctx, other := d.store.Head(), d.now(), New(d.store, guardedDesk{d}, d.logger)
+		again := ctx
+		if seed%2 == 0 { // A repeat goes in steps.
+			again = state.WithFirstTry(ctx, d.store.Position())
+		}
 		var second error
 		var plan client.ChangePlan
-		apply := sync.OnceFunc(func() { plan, second = other.attempt(ctx, planned, two, state.Mark{}) })
+		apply := sync.OnceFunc(func() { plan, second = other.attempt(again, planned, two, state.Mark{}) })
 		d.cluster = lateDesk{guardedDesk{d}, apply}
 		must.Get(d.Change(ctx, one, state.Mark{}))
 		apply()
@@ -232,6 +236,41 @@ func TestAListIsRefusedOnlyForThePartThatANewerEditHasSet(t *testing.T) {
 			if err := d.applyAsAClient(first, list(changed)); (err != nil) != (changed == stated) {
 				t.Errorf("after an edit of %s, a list that changes %s gave %v", stated, changed, err)
 			}
+		}
+	}
+}
+
+// Before each of the list's commands, the feed names a line that the list rewires, one that it retires and one that it adds.
+func TestAListOfOtherLinesGoesThroughBesideAFeedThatNamesThem(t *testing.T) {
+	t.Parallel()
+	for _, undoes := range []bool{false, true} {
+		d := newDesk(t, 14, 7)
+		first, other, leases := d.store.Position(), New(d.store, guardedDesk{d}, d.logger), 0
+		var lease client.LinePut
+		feed := func() {
+			leases++
+			lease = client.LinePut{Line: "line-0", Node: new("node-0"), Address: new(fmt.Sprint("192.0.2.", leases))}
+			if undoes && leases == 2 { // The repeat has just been planned.
+				lease.Port = new("port-0")
+			}
+			puts := []client.LinePut{lease}
+			if !d.store.Head().HoldsLines() { // Or it would wait for the list.
+				puts = append(puts, client.LinePut{Line: "line-1", PingLimit: new(5.0)}, client.LinePut{Line: "new", PingLimit: new(5.0)})
+			}
+			must.Get(other.Patch(d.now(), client.InventoryEdit{KnownOnly: true, Put: puts}, state.Mark{}))
+		}
+		d.cluster = overtakenDesk{guardedDesk{d}, feed}
+		list := []byte("line,port\nline-0,p9\nnew,p9\n")
+		for i := 2; i < 280; i++ {
+			list = fmt.Appendf(list, "line-%d,port-%d\n", i, i/topology.LinesPerPort)
+		}
+		err := d.applyAsAClient(first, client.ChangeRequest{Lines: list, AcceptRisks: true})
+		if undoes != (err != nil) || errors.Is(err, state.ErrOvertaken) {
+			t.Fatalf("a list that undoes an edit (%v) gave %v", undoes, err)
+		}
+		lines := d.store.Head().Newest().Inventory
+		if rewired := lines.Place(0).Port == "p9"; rewired == undoes || lines.Active(1) != undoes || len(d.differing([]client.LinePut{{Line: "line-0", Address: lease.Address}})) > 0 {
+			t.Errorf("after %v, the lines are %v", err, placesAndFacts(d.store.Head()))
 		}
 	}
 }

@@ -158,6 +158,9 @@ func WithFirstTry(ctx context.Context, first Position) context.Context {
 	return context.WithValue(ctx, firstTryKey{}, first)
 }
 
+// IsRepeat reports whether ctx is from WithFirstTry.
+func IsRepeat(ctx context.Context) bool { return firstTryOf(ctx) != nil }
+
 func firstTryOf(ctx context.Context) *uint64 {
 	if first, repeat := ctx.Value(firstTryKey{}).(Position); repeat {
 		return &first.Command
