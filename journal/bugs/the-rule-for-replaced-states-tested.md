@@ -10,7 +10,7 @@ These came from [that rule](../one-rule-for-replaced-states.md), or from [a fix 
 | `v3f-one-overlapping-poll-keeps-repaired-line` | So did one whose rename shared a poll. | Any contact was an overlap. | One shared poll is not. Somebody else checked that change to `TestAStateIsReplacedOnlyWithProof`. |
 | `v3f-rename-blinds-line-of-65-ports` | A healthy line was blind until it was accepted. | Its new states found no room beside the old. | One that only repeats its port's "up" leaves no lasting mark. |
 
-That test guards the third and fourth. The other three have only their cases.
+That test guards the third and fourth. `TestTheWorkOfARenameGrowsNoFasterThanALinesPorts` guards the first, `TestAnUpgradeRevivesNoReplacedState` the second, and `TestARenameLeavesALineOfManyPortsHealthy` the last. Each of these fails on 8e18a79d. There a rename of 48 ports took 639,000 allocations, and now 9,300. The upgrade's test covers a collector's baselines, and not a relay's own files.
 Of the tester's 400 random lines behind a relay, 2 to 4 with a dead link read healthy on b84e5594, and none now. After an upgrade from that build, one repaired line was blind.
 
 ## Seed 1 of the routes

@@ -1,0 +1,135 @@
+package detect
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/stream"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// A renamedLine has ports with two polled counters each, and a state that is sent on change. Its poller's job can be renamed.
+type renamedLine struct {
+	*Detector
+	ports, window int
+	streams       map[[2]string]*Stream
+}
+
+func newRenamedLine(ports int) *renamedLine {
+	d := New(must.Get(ParseConfig([]byte("version: 1\nmetrics: {link_up: {on_change: true}}"))), testWindow)
+	d.SetLines([]string{"L"})
+	d.Open(firstTest, 0)
+	return &renamedLine{Detector: d, ports: ports, streams: map[[2]string]*Stream{}}
+}
+
+// send gives each port a sample.
+func (l *renamedLine) send(metric, job string, s Sample) {
+	for port := range l.ports {
+		labels := fmt.Sprintf("ifName=e%d,job=%s", port, job)
+		key := [2]string{metric, labels}
+		if l.streams[key] == nil {
+			l.streams[key] = &Stream{Metric: metric, Labels: stream.Labels(labels)}
+		}
+		l.Take(0, l.streams[key], s)
+	}
+}
+
+func (l *renamedLine) sample(value float64) Sample {
+	return Sample{Time: timeOf(10*l.window + 1), Value: value, Arrived: time.Duration(l.window) * testWindow}
+}
+
+// poll runs some windows, and returns the last one's p-value.
+func (l *renamedLine) poll(job string, windows int) (p float64) {
+	for range windows {
+		l.send("in_errors", job, l.sample(7))
+		l.send("out_errors", job, l.sample(7))
+		p = l.Close(int64(firstTest + l.window))[0]
+		l.Learn()
+		l.window++
+	}
+	return p
+}
+
+// turn sends the states, and then polls for ten windows.
+func (l *renamedLine) turn(job string, up float64) float64 {
+	l.send("link_up", job, l.sample(up))
+	return l.poll(job, 10)
+}
+
+// The old states and the new ones do not all fit.
+func TestARenameLeavesALineOfManyPortsHealthy(t *testing.T) {
+	t.Parallel()
+	for _, ports := range []int{MaxSiblings / 2, MaxSiblings/2 + 1} {
+		l := newRenamedLine(ports)
+		for _, job := range []string{"a", "a", "a", "b"} {
+			l.turn(job, 1)
+		}
+		if p := l.poll("b", 1); !(p > alertAt) {
+			t.Errorf("with %d ports, p = %g: %s", ports, p, l.WhyBlind(0))
+		}
+		if p := l.turn("b", 0); !(p <= alertAt) {
+			t.Errorf("with %d ports that are down, p = %g", ports, p)
+		}
+	}
+}
+
+// To weigh the evidence for a rename allocates, so that counts how often it is done.
+func TestTheWorkOfARenameGrowsNoFasterThanALinesPorts(t *testing.T) {
+	workOf := func(ports int) (renaming, afterwards float64) {
+		l, jobs := newRenamedLine(ports), []string{"a", "b"}
+		l.poll("a", 20)
+		renaming = testing.AllocsPerRun(1, func() { // It does not count its first call.
+			l.turn(jobs[0], 1)
+			jobs = jobs[1:]
+		})
+		return renaming, testing.AllocsPerRun(5, func() { l.poll("b", 1) })
+	}
+	const narrow, wide, most = 6, 48, 10 // Eight times the ports may take ten times the work.
+	renaming, afterwards := workOf(narrow)
+	wideRenaming, wideAfterwards := workOf(wide)
+	if wideRenaming > most*renaming {
+		t.Errorf("a rename takes %v allocations with %d ports, and %v with %d", renaming, narrow, wideRenaming, wide)
+	}
+	if wideAfterwards > most*afterwards {
+		t.Errorf("each later window takes %v allocations with %d ports, and %v with %d", afterwards, narrow, wideAfterwards, wide)
+	}
+}
+
+type jobTurn struct {
+	job string
+	up  float64
+}
+
+// Each file is what b84e5594 saved after those turns. It does not say since when a series has had its labels. Never change them.
+var turnsBeforeAnUpgrade = map[string][]jobTurn{
+	"renamed-in-a-fault":      {{"a", 1}, {"a", 1}, {"a", 1}, {"a", 0}, {"b", 0}, {"b", 1}},
+	"renamed-back-in-a-fault": {{"a", 1}, {"a", 1}, {"b", 1}, {"b", 0}, {"a", 0}, {"a", 1}},
+}
+
+func TestAnUpgradeRevivesNoReplacedState(t *testing.T) {
+	t.Parallel()
+	for name, turns := range turnsBeforeAnUpgrade {
+		t.Run(name, func(t *testing.T) {
+			l := newRenamedLine(1)
+			must.Do(l.Load(must.Get(os.ReadFile("testdata/b84e5594-" + name + ".baselines"))))
+			l.window = 10 * len(turns)
+			l.Open(int64(firstTest+l.window), 0)
+			for window := range l.window { // A relay or Kafka gives the old polls again.
+				l.send("in_errors", turns[window/10].job, Sample{Time: timeOf(10*window + 1), Value: 7, Freshness: stream.ReadBack})
+			}
+			present, former := turns[len(turns)-1].job, turns[3].job
+			if p := l.poll(present, 10); !(p > alertAt) {
+				t.Errorf("a repaired line has p = %g: %s", p, l.WhyBlind(0))
+			}
+			if p := l.turn(present, 0); !(p <= alertAt) {
+				t.Errorf("its next fault has p = %g", p)
+			}
+			l.turn(former, 0)
+			if p := l.turn(former, 1); !(p > alertAt) {
+				t.Errorf("once it is repaired under its former labels, p = %g: %s", p, l.WhyBlind(0))
+			}
+		})
+	}
+}
