@@ -76,6 +76,10 @@ func newBenchFor(t *testing.T, data string, a *wire.Assignment, bad detect.Direc
 }
 
 func newBenchWith(t *testing.T, data string, a *wire.Assignment, config rules) *bench {
+	return newBenchWithWindow(t, window, data, a, config)
+}
+
+func newBenchWithWindow(t *testing.T, window time.Duration, data string, a *wire.Assignment, config rules) *bench {
 	b := &bench{t: t, random: rand.New(rand.NewPCG(1, 2)), polled: a.Lines, every: time.Second, flush: time.Second}
 	var err error
 	b.Collector, err = New(Config{

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/stream"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -131,5 +132,46 @@ func TestAnUpgradeRevivesNoReplacedState(t *testing.T) {
 				t.Errorf("once it is repaired under its former labels, p = %g: %s", p, l.WhyBlind(0))
 			}
 		})
+	}
+}
+
+func TestKnownIssueARenameInAFaultWithTwoSharedPollsOutlastsTheRepair(t *testing.T) {
+	t.Parallel()
+	l := newRenamedLine(1)
+	for _, up := range []float64{1, 1, 1, 0} {
+		l.turn("a", up)
+	}
+	l.send("link_up", "b", l.sample(0))
+	for range 3 {
+		old := l.sample(7)
+		old.Time = old.Time.Add(time.Second)
+		l.send("in_errors", "a", old)
+		l.send("out_errors", "a", old)
+		l.poll("b", 1)
+	}
+	l.poll("b", 10)
+	l.turn("b", 1)
+	p := l.poll("b", 30)
+	knownbug.Shows(t, !(p > alertAt), "long after its repair, p = %g", p)
+}
+
+// The counters have moved to the backup, and only a label that is not declared tells the two links apart.
+func TestADeadLinkAlertsThoughItsBackupsStateIsSentAgain(t *testing.T) {
+	t.Parallel()
+	for _, knownFromTheStart := range []bool{false, true} {
+		for _, movedFor := range []int{0, 1, 10} { // windows
+			l := newRenamedLine(1)
+			if knownFromTheStart {
+				l.send("link_up", "backup", l.sample(1))
+			}
+			l.turn("first", 1)
+			l.poll("first", 20)
+			l.send("link_up", "backup", l.sample(1))
+			l.poll("backup", 1+movedFor)
+			l.send("link_up", "first", l.sample(0))
+			if before, after := l.poll("backup", 10), l.turn("backup", 1); !(before <= alertAt && after <= alertAt) {
+				t.Errorf("known from the start: %v, moved for %d windows: p = %g, and then %g", knownFromTheStart, movedFor, before, after)
+			}
+		}
 	}
 }

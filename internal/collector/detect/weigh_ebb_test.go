@@ -137,3 +137,26 @@ func TestABurstOfAFewSecondsDoesNotBlindAYoungLine(t *testing.T) {
 	b.quiet(23, s)
 	b.sighted(20, s)
 }
+
+func TestAnAlertForErrorsAtRandomPausesEndsWithTheFirstCleanPoll(t *testing.T) {
+	t.Parallel()
+	const begins, poll, pause = 3600, 60, 180 // seconds
+	alerts := 0
+	for repaired := 3 * 3600; repaired < 4*3600; repaired += 600 {
+		b := newBench(t, 4, Config{})
+		b.metric, b.alert = "ifInErrors", alertAt
+		s := every(poll, running(func(line, second int) float64 {
+			faulty := line == 0 && second >= begins && second < repaired
+			return b.chance(oneIf(faulty)*poll/pause, math.Ceil(5000*b.random.ExpFloat64()))
+		}))
+		b.quiet(begins/10, s)
+		if b.alertsOf((repaired-begins)/10, s) == 0 {
+			t.Fatal("the fault does not alert")
+		}
+		b.alertsOf(poll/10, s)
+		alerts += b.alertsOf(120, s)
+	}
+	if alerts > 0 {
+		t.Errorf("after six repairs and a clean poll each, it alerts in %d windows", alerts)
+	}
+}

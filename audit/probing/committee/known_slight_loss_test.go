@@ -1,0 +1,59 @@
+package committee
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/probing/access"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+func TestKnownIssueLossSoonAfterAnOutageIsFoundLate(t *testing.T) {
+	t.Parallel()
+	const lines = 6
+	medianAfter := func(earlierLoss float64) time.Duration {
+		run := New(Config{Lines: access.New(lines, access.Mix{}, 1), Seats: 21, Seed: 1})
+		tally(run, 3*time.Minute)
+		harm(run.Lines, access.Fault{From: run.Now, Until: run.Now + time.Minute, Loss: earlierLoss})
+		tally(run, 2*time.Minute)
+		harm(run.Lines, access.Fault{From: run.Now, Until: time.Hour, Loss: 0.15})
+		found := firstOf(run, Alert, 7*time.Minute)
+		if len(found) < lines {
+			t.Fatalf("only %d of %d lines alert", len(found), lines)
+		}
+		return found[lines/2]
+	}
+	usual, late := medianAfter(0), medianAfter(1)
+	knownbug.Shows(t, late > usual+30*time.Second, "it takes %v, and %v with no outage before", late, usual)
+}
+
+// The members first meet the port after its acceptance.
+func TestKnownIssueANewCommitteeAlertsForAPortsAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	const perPort = 16
+	run := New(Config{Lines: access.New(4*perPort, access.Mix{}, 1), Seats: 3, Seed: 1, Topology: Topology{perPort, 2}, StateLimits: true, PlacesOnly: true})
+	harm(run.Lines[:perPort], access.Fault{Until: time.Hour, Loss: 0.08})
+	run.Accept(perPort)
+	alerts := 0
+	for range 10 * time.Minute / Window {
+		if run.Next(); slices.ContainsFunc(run.Places, func(p fdr.PlaceCandidate) bool { return p.Key == run.Topology.Key(0) }) {
+			alerts++
+		}
+	}
+	knownbug.Shows(t, alerts > 0, "the port alerts in %d windows", alerts)
+}
+
+// Members that probe at a fixed beat and pass no tips stand for pollers.
+func TestKnownIssueHidersKeepAPolledLossyLineHealthyUntilAllOthersAreSure(t *testing.T) {
+	t.Parallel()
+	healthyBeside := func(liars Liars) int {
+		run := New(Config{Lines: access.New(6, access.Mix{}, 1), Seats: 21, Seed: 1, Every: time.Second, NoTips: true, Liars: liars})
+		tally(run, 3*time.Minute)
+		harm(run.Lines, access.Fault{From: run.Now, Until: time.Hour, Loss: 0.15})
+		return tally(run, 10*time.Minute)[Healthy]
+	}
+	alone, hidden := healthyBeside(Liars{}), healthyBeside(Liars{Hide: true})
+	knownbug.Shows(t, hidden > alone+alone/4, "six lossy lines read healthy %d times, and %d times with no liars", hidden, alone)
+}
