@@ -15,7 +15,7 @@
 | Store which lines wait | It needs a new format, and a commit in each window of a wait. A new leader asks about the last five windows instead. |
 | Gather all answers before the step | Which lines are asked about depends on earlier answers in that step. The step still calls out, so that part of the aim is not met. |
 | Give such a page the cause "unknown" | It is a new value of a label by which pages are routed. The page has no cause instead. |
-| Page a dark node as soon as its samples stop | One lost walk in a power cut would page. It waits 2 minutes. |
+| Page a dark node as soon as its samples stop | One lost walk in a power cut would page. It waits 2 minutes, and for a second missed poll. A tester showed that at polls of 4 minutes or more the wait alone did not do (`w3p-one-lost-walk-in-power-cut-pages`; `TestOneLostWalkLeavesNoLineUnpolled`). |
 
 **Wrong guesses.** I meant an outage of four windows that ends before its poll to page. It never had, and cannot be told from a dip of the power, so the manual now says so.
 A first version of the pause that sets earlier households apart looked at every off line, and tripled a window's time.

@@ -98,7 +98,7 @@ func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error])
 	return plan, nil
 }
 
-// award gives each of some lines to the other object that now has its name, if that has its address or no line of its own.
+// award gives each of some lines to the other object that now has its name, if that has its address, fits it better, or has no line of its own.
 // Its former object is then left with none, so a shift of NetBox's ids changes no line. It returns the lines that stay with their objects.
 func (l listing) award(contested []client.Line, renamed map[*entry]bool) (staying []client.Line) {
 	claimed := map[*entry]client.Line{}
@@ -108,7 +108,9 @@ func (l listing) award(contested []client.Line, renamed map[*entry]bool) (stayin
 	for _, line := range contested {
 		named := l.byName[line.Line]
 		hasItsAddress := named.row.Address != nil && line.Address != "" && named.row.Address.String() == line.Address
-		if renamed[named] && !hasItsAddress {
+		former := l.objectOf(line)
+		fitsBetter := former != nil && differences(named.row, line) < differences(former.row, line)
+		if renamed[named] && !hasItsAddress && !fitsBetter {
 			continue
 		}
 		for line, open := claimed[named]; open; line, open = claimed[named] {
@@ -170,8 +172,23 @@ func placeOf(line client.Line) topology.Place {
 }
 
 func agree(row topology.Row, line client.Line) bool {
-	return row.Placed(placeOf(line)) == placeOf(line) &&
-		(row.Address == nil || row.Address.String() == line.Address) &&
-		(row.PingLimit == nil || row.PingLimit.PerSecond() == line.PingLimit) &&
-		!slices.ContainsFunc(row.Labels, func(l facts.Label) bool { return line.Labels[l.Name] != l.Value })
+	return differences(row, line) == 0 && slices.Contains(row.Labels, facts.Label{Name: ObjectLabel, Value: line.Labels[ObjectLabel]})
+}
+
+// differences counts the facts that a row would change of a line, but for its name and its object.
+func differences(row topology.Row, line client.Line) (count int) {
+	differs := []bool{
+		row.Placed(placeOf(line)) != placeOf(line),
+		row.Address != nil && row.Address.String() != line.Address,
+		row.PingLimit != nil && row.PingLimit.PerSecond() != line.PingLimit,
+	}
+	for _, label := range row.Labels {
+		differs = append(differs, label.Name != ObjectLabel && line.Labels[label.Name] != label.Value)
+	}
+	for _, does := range differs {
+		if does {
+			count++
+		}
+	}
+	return count
 }

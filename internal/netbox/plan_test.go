@@ -169,3 +169,24 @@ func TestNewIDsChangeNoLineUnlessSomebodyAcceptsThat(t *testing.T) {
 		}
 	}
 }
+
+func TestAnySyncedColumnShowsThatIDsHaveClosedUpOverADeletedDevice(t *testing.T) {
+	t.Parallel()
+	for gone := range 10 {
+		s, lines := newStandIn(t, 12), inventory{}
+		s.sync.Columns = map[string]string{"address": "", "customer": "serial"}
+		for at, d := range s.devices {
+			d["serial"] = fmt.Sprint("c", at)
+		}
+		lines.follow(must.Get(s.plan(t, nil)))
+		name := s.devices[gone]["name"].(string)
+		s.devices = slices.Delete(s.devices, gone, gone+1)
+		for at, d := range s.devices {
+			d["id"] = at + 1
+		}
+		plan := must.Get(s.plan(t, slices.Collect(maps.Values(lines))))
+		if !slices.Equal(plan.Retire, []string{name}) || len(plan.Kept) > 0 || plan.Risk != nil {
+			t.Errorf("without %s: %+v", name, plan)
+		}
+	}
+}

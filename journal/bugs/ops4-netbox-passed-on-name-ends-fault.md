@@ -12,6 +12,6 @@
 
 **What the first fix broke.** If NetBox was rebuilt and its ids shifted, lines followed their old ids to their neighbours' addresses (`v3c-netbox-new-ids-shift-addresses`).
 A line's address now decides first. An object whose line has gone to another counts as having none, which undoes a whole shift. And a pass is refused if over a tenth of the names have passed on. `TestNewIDsChangeNoLineUnlessSomebodyAcceptsThat` shows that.
-With no addresses to go by, a few ids that change places still look like a swap of names.
+A second tester showed a shift with no addresses (`w3p-netbox-new-ids-shift-lines-without-address`), so the other synced columns count too. With no column that tells devices apart, a few ids that change still look like names that have passed on.
 
 **Cost.** A chain of names takes a pass for each link, and a ring stays as it is until one of them gets another name. Each pass says so. A spare that is synced already no longer takes over a subscriber's line by taking its name.

@@ -112,6 +112,23 @@ func TestALineThatWasOffIsUnpolledOnlyOnceItsSamplesStop(t *testing.T) {
 	}
 }
 
+func TestOneLostWalkLeavesNoLineUnpolled(t *testing.T) {
+	const first = 18_000_000
+	for _, poll := range []int{6, 24, 30, 60} {
+		d, state := detect.New(must.Get(detect.ParseConfig([]byte("version: 1"))), 10*time.Second), detect.Stream{Metric: ztePhase.metric}
+		d.SetLines([]string{"off"})
+		for w := range 43 * poll {
+			if walk := w / poll; w%poll == 0 && walk != 35 && walk < 40 {
+				d.Take(0, &state, detect.Sample{Time: time.Unix(int64(10*(first+w)), 0), Value: pickOf(walk < 30, 4, 5)})
+			}
+			d.Close(int64(first + w))
+			if early, late := w < 41*poll && d.Unpolled(0), w >= 42*poll && !d.Unpolled(0); early || late {
+				t.Fatalf("at polls of %d windows, it is unpolled in window %d: %t", poll, w, early)
+			}
+		}
+	}
+}
+
 func TestALastCauseThatChangedInABacklogCountsOnlyIfItsLineHasNotAnsweredSince(t *testing.T) {
 	const first, gasp, joined = 18_000_000, 5, 20
 	for _, cameBack := range []bool{false, true} {

@@ -84,7 +84,10 @@ func (d *Detector) Unpolled(line int) bool {
 	end := (d.buffer.closed + 1) * d.buffer.length
 	witnesses := d.witnessesOf(line, down, end)
 	isPolledState := func(w witness) bool { return w.m.role == linkState && !w.m.bindings[w.series.slot].onChange(w.m) }
-	return slices.ContainsFunc(witnesses, isPolledState) && !slices.ContainsFunc(witnesses, func(w witness) bool { return end <= w.until })
+	mayComeAgain := func(w witness) bool { // One walk of the states may only have been lost.
+		return end <= w.until || isPolledState(w) && end <= w.until+int64(w.interval)
+	}
+	return slices.ContainsFunc(witnesses, isPolledState) && !slices.ContainsFunc(witnesses, mayComeAgain)
 }
 
 // HungUp reports whether a line was off in the last window only because its modem ended its session.

@@ -1,0 +1,39 @@
+# The larger changes of 0.8, and who tried to break them
+
+Three testers had about an hour each on b84e5594. Others then had 20 to 30 minutes with each group of fixes, and two more with the fixes of those finds. All ran real processes, on a machine whose load was 100 to 400 on 32 cores.
+
+| part | finds | made by this round's fixes |
+| --- | --- | --- |
+| The system's limits | 5 | 1 |
+| The record check | 2 | None |
+| Upgrades, restores, NetBox and sign-on | 5 | None |
+| [Incidents and pages](bugs/standing-faults-tested.md) | 5 | 4 |
+| [Replaced states, and slow disks](bugs/the-rule-for-replaced-states-tested.md) | 9 | 8 |
+| [Detection](bugs/fixes-of-doubtful-evidence-tested.md), ports and pings | 8 | 7 |
+| [Lists of lines](bugs/lists-beside-other-edits.md), NetBox and the console | 6 | 4 |
+FINDS
+
+**Each new rule fixed its kind and broke its neighbours.** The random tests that guard the rules passed all along. What they do not draw, the testers did: upgrades, a device's own stamps, lines of many ports, and slow polls.
+
+All 286 scripted cases that need no cores of their own ran on b84e5594. One that had passed [showed again](bugs/overtaking-page-outlasts-its-acknowledgement.md).
+
+## The record check
+
+It now also covers restores, corruption, probes and pages, and each of its 42 new rules [can fail](../audit/outside/README.md). Of 17 runs on an unused seed, 12 passed, and none lost data.
+
+| run that broke a rule | cause |
+| --- | --- |
+| `one-relay` | The checker expected a port's repair to show while its relay was down. And a fault from a relay's outage alerted late, which is a known issue. |
+| `members` | The run wiped two of three voters. |
+| `mergers`, `horizon` | Starved cores. `horizon` also showed a thin window that held later ones, which is fixed. Its two elections of 4 s were not traced. |
+| `false-poller` | The checker took a collector that was still starting for one that was fed. That is not mended. |
+
+Its author loosened three rules, and a second reader took two of them and half of the third. The other half would have turned the late alert above into a note, so that rule still breaks.
+
+## Leads
+
+- An upgrade from 0.7.0 once delayed `ticket_after` and `--up-to` by 12 to 20 windows.
+- Cut off from their relay, two collectors once reported old faults again after 10 s.
+- Beside a feed of leases, `apply --wait` can exit with 1 though it applied.
+- `accept --incident` on a merged incident says only that the body needs `lines`.
+- With a load of 300, `TestEveryActKeepsThePromises` deferred 362 of 398 windows. Its late lists then ended out of order, as they may after an outage, and its rules `in-order` and `chain` broke.
