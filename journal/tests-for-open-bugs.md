@@ -1,15 +1,15 @@
 # Tests for open bugs that had none
 
-Fifteen of the [known issues](../docs/known-issues.md) got seeded tests in simulated time. No product code changed.
+Seventeen of the [known issues](../docs/known-issues.md) got seeded tests in simulated time. No product code changed.
 
 ## Two no longer show
 
-| bug | ordinary test |
-| --- | --- |
-| An alert for sparse errors outlasted its repair by a pause. | `TestAnAlertForErrorsAtRandomPausesEndsWithTheFirstCleanPoll` |
-| A link whose counters had moved stopped alerting once the second link's state was sent again. | `TestADeadLinkAlertsThoughItsBackupsStateIsSentAgain` |
+| bug | ordinary test | it fails on |
+| --- | --- | --- |
+| Lines that were moved out of an outage opened a ticket for their new port. | `TestLinesThatAreMovedOutOfAnOutageOpenNoTicketForTheirNewPort` | 162cce8b |
+| A link whose counters had moved stopped alerting once the second link's state was sent again. | `TestADeadLinkAlertsThoughItsBackupsStateIsSentAgain` | b84e5594 |
 
-Neither test was run on a build that had its bug.
+The alert for sparse errors that outlasts its repair was wrongly struck at first. Its first test had bursts of thousands, and passed on the release too. The bug needs bursts of a few errors.
 
 ## A late member beside framing liars
 

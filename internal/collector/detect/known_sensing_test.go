@@ -67,3 +67,20 @@ func TestKnownIssueATrunkAmongHouseholdsThatFallsToATenthIsOnlyBlind(t *testing.
 	}
 	knownbug.Shows(t, blind > 0, "it is blind in %d of 100 windows", blind)
 }
+
+func TestKnownIssueAnAlertForSmallSparseBurstsOutlastsItsRepair(t *testing.T) {
+	t.Parallel()
+	const begins, poll, pause = 6 * 3600, 60, 180 // seconds
+	alerts := 0
+	for repaired := 11 * 3600; repaired < 13*3600; repaired += 600 {
+		b := newBench(t, 2, Config{})
+		b.metric, b.alert = "ifInErrors", alertAt
+		s := every(poll, running(func(line, second int) float64 {
+			faulty := line == 0 && second >= begins && second < repaired
+			return b.chance(oneIf(faulty)*poll/pause, math.Ceil(3*b.random.ExpFloat64()))
+		}))
+		b.alertsOf((repaired+poll)/10, s)
+		alerts += b.alertsOf(120, s)
+	}
+	knownbug.Shows(t, alerts > 0, "after twelve repairs and a clean poll each, it alerts in %d windows", alerts)
+}

@@ -138,7 +138,7 @@ func TestABurstOfAFewSecondsDoesNotBlindAYoungLine(t *testing.T) {
 	b.sighted(20, s)
 }
 
-func TestAnAlertForErrorsAtRandomPausesEndsWithTheFirstCleanPoll(t *testing.T) {
+func TestAnAlertForLargeBurstsAtRandomPausesEndsWithTheFirstCleanPoll(t *testing.T) {
 	t.Parallel()
 	const begins, poll, pause = 3600, 60, 180 // seconds
 	alerts := 0
