@@ -20,7 +20,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | The log, disks and recovery | [log recovery](log-recovery.md), [log storage](log-storage.md), [corrupt blocks](corrupt-blocks.md), [log latency](log-latency.md), [log slow disks](log-slow-disks.md), [false elections](false-elections.md), [late attempts](late-attempts.md), [shared clock errors](shared-clock-errors.md), [what a restore keeps](what-a-restore-keeps.md), [witnessed starts](witnessed-starts.md), [disks that fill together](disks-that-fill-together.md), [timed stops](timed-stops.md) |
 | Connections and access | [collector links](collector-links.md), [links](links.md), [reconnection](reconnection.md), [pacing by load](pacing-by-load.md), [handshakes](handshakes.md), [cpu budget](cpu-budget.md), [budget places](budget-places.md), [ending certificates](ending-certificates.md), [joining](joining.md), [config changes](config-changes.md), [trusting peers](trusting-peers.md), [tokens in a partition](tokens-in-a-partition.md), [roles and record](roles-and-record.md), [sign on](sign-on.md), [sign on shared grants](sign-on-shared-grants.md) |
 | An aggregator's cost and size | [idle cost](idle-cost.md), [wake ups](wake-ups.md), [aggregator memory](aggregator-memory.md), [starts](starts.md), [mergers](mergers.md), [large size on machines](large-size-on-machines.md), [cost of the fixes after 0.5](cost-of-the-fixes-after-0.5.md), [room for answers](room-for-answers.md), [size last runs](size-last-runs.md), [calm window by cause](calm-window-by-cause.md), [fewer frames and wake ups](fewer-frames-and-wake-ups.md), [voter memory](voter-memory.md) |
-| Testing | [ci](ci.md), [ci queue](ci-queue.md), [loosened tests put back](loosened-tests-put-back.md), [race detector](race-detector.md), [simulator](simulator.md), [simulated clusters](simulated-clusters.md), [simulator breaks](simulator-breaks.md), [audit](audit.md), [audit scenarios](audit-scenarios.md), [audit excuses](audit-excuses.md), [audit regions sites edits](audit-regions-sites-edits.md), [audit starvation](audit-starvation.md), [drills under contention](drills-under-contention.md), [late drills](late-drills.md), [faults that a score called lost](faults-that-a-score-called-lost.md), [real fleet](real-fleet.md), [drills and chance spells](drills-and-chance-spells.md), [promises and their rules](promises-and-their-rules.md), [a relay changes no verdict](a-relay-changes-no-verdict.md), [drills with a looped feed](drills-with-a-looped-feed.md), [simulated time cannot repeat](simulated-time-cannot-repeat.md) |
+| Testing | [ci](ci.md), [ci queue](ci-queue.md), [loosened tests put back](loosened-tests-put-back.md), [race detector](race-detector.md), [simulator](simulator.md), [simulated clusters](simulated-clusters.md), [simulator breaks](simulator-breaks.md), [audit](audit.md), [audit scenarios](audit-scenarios.md), [audit excuses](audit-excuses.md), [audit regions sites edits](audit-regions-sites-edits.md), [audit starvation](audit-starvation.md), [drills under contention](drills-under-contention.md), [late drills](late-drills.md), [faults that a score called lost](faults-that-a-score-called-lost.md), [real fleet](real-fleet.md), [drills and chance spells](drills-and-chance-spells.md), [promises and their rules](promises-and-their-rules.md), [a relay changes no verdict](a-relay-changes-no-verdict.md), [drills with a looped feed](drills-with-a-looped-feed.md), [tests for open bugs](tests-for-open-bugs.md), [simulated time cannot repeat](simulated-time-cannot-repeat.md) |
 | The project | [baseline](baseline.md), [figures](figures.md), [past runs](past-runs.md), [layout](layout.md), [manual](manual.md), [caveats](caveats.md), [weakened promises](weakened-promises.md), [limits sorted](limits-sorted.md), [three known issues and the guarantees](three-known-issues-and-the-guarantees.md) |
 
 ## Testers' reports
