@@ -12,3 +12,4 @@
 **Cost.** A few faults on each of several ports that go blind before they have made ten get only tickets. A dark node's page lists its lost gasps 20 windows later.
 
 **Still open.** At polls of 5 minutes, one lost walk in a power cut paged as blind in `backtest`. That was not looked into, nor was a lead that a dark node's powerless port can get a second page.
+[A second test](standing-faults-tested-again.md) confirmed that lead, and found more.

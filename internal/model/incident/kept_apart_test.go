@@ -169,3 +169,15 @@ func TestModemsThatAlertAndGoBlindOneByOneDoNotAddUpToAPage(t *testing.T) {
 	s.play(20, seen{blind: gone})
 	s.expectPages(0)
 }
+
+func TestAnOutagePagesAfterItsSilenceThoughSomeOfItsLinesHaveGoneBlind(t *testing.T) {
+	for blind := range 5 {
+		s, cut := newScene(t, 10*node), slices.Concat(span(0, 4), span(port, 4), span(2*port, 4))
+		silences := []incident.Silence{s.silenceFor(20, incident.Place{Node: "node-0", Port: "port-0"}, incident.Plan{})}
+		s.playUnder(silences, 8, seen{clear: cut})
+		s.playUnder(silences, 30, seen{clear: cut, blind: span(port, blind)})
+		if heard := s.heard(); !slices.Equal(heard, []string{"node region-0/node-0"}) {
+			t.Errorf("with %d blind lines, %q page of %q", blind, heard, s.titles())
+		}
+	}
+}

@@ -60,7 +60,22 @@ func (c *tracked) lentNews() (lines int) {
 // standsWithLent reports whether an incident is far from its end, once its lent lines are counted.
 func (t *Tracker) standsWithLent(c *tracked) bool {
 	lines := c.Lines + c.borrowed()
-	return len(c.lent) > 0 && lines >= t.policy.PageLines && dominant(lines, c.Height)
+	if lines >= t.policy.PageLines {
+		return len(c.lent) > 0 && dominant(lines, c.Height)
+	}
+	height := max(t.policy.PageLines, c.Height+c.borrowed()) // It has had at least so many, and any page lasts until half are gone.
+	return len(c.lent) > 0 && c.pagedForPlace() && 2*lines > height
+}
+
+// lentToPages returns the lines of rules' pages for which a place's page stands too.
+func (t *Tracker) lentToPages() lineset.Set {
+	var lent []part
+	for _, c := range t.cases {
+		if c.pagedForPlace() && c.Lines > 0 {
+			lent = append(lent, c.lent...)
+		}
+	}
+	return linesOfParts(lent)
 }
 
 // lostItsLenders reports whether a place has paged with too few lines of its own, and has no more than half of a page's left in all.

@@ -174,3 +174,21 @@ func TestAStrayTicketOfTheNodeHidesNoSplitterInAPortsPage(t *testing.T) {
 		t.Errorf("%q", s.titles())
 	}
 }
+
+func TestOneLinesSilenceDoesNotEndAPageThatCountsARulesLines(t *testing.T) {
+	s, down := newCarrier(t, 10*node, "page: [{by: splitter, lines: 4}]"), seen{clear: span(0, 10)}
+	s.play(8, seen{clear: span(0, 8)})
+	s.play(45, down)
+	s.label("page: [{by: splitter, lines: 4}]", map[string][]uint32{"splitter=S0": span(0, 8), "work=today": {8}})
+	s.playUnder([]incident.Silence{s.silenceFor(20, incident.Place{}, incident.Plan{Label: facts.Label{Name: "work", Value: "today"}})}, 45, down)
+	s.expectPages(2, "port region-0/node-0/port-0 8 splitter=S0", "port region-0/node-0/port-0 2")
+}
+
+func TestARulesLinesThatHavePagedTheirPortDoNotCountAgainForTheirNode(t *testing.T) {
+	s := labelTown(t, "")
+	s.label("page: [{by: splitter, lines: 6}]", map[string][]uint32{"splitter=S1": span(0, 8)})
+	s.play(35, seen{clear: span(0, 8)})
+	s.play(40, seen{clear: span(0, 11)})
+	s.play(60, seen{clear: append(span(0, 11), span(32, 3)...)})
+	s.expectPages(2, "port north/olt-0/p0 8 splitter=S1", "port north/olt-0/p0 3")
+}

@@ -111,6 +111,12 @@ func (t *Tracker) releaseUnpolled(unpolled func(lineset.Set) lineset.Set) {
 	if len(nodes) == 0 {
 		return
 	}
+	// Some equipment stops listing the modems that are off. Its other lines show that it is still polled.
+	unseen := t.topology.censusOf(lineset.Select(t.topology.Len(), t.history.dark).In(t.active.Word))
+	maps.DeleteFunc(nodes, func(node site, _ lineset.Set) bool { return !nearlyAll(unseen.in(node), t.topology.size(node)) })
+	if len(nodes) == 0 {
+		return
+	}
 	order := fullestFirst(nodes)
 	order = order[:min(len(order), askedAtMost/askedFirst)]
 	var asked, dark lineset.Set

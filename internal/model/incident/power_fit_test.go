@@ -194,3 +194,15 @@ func TestLostGaspsDoNotPageAsTheirDarkNodeIsPolledAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortPowerCutDoesNotPageIfItsNodeStopsListingOnlyTheModemsThatAreOff(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.play(5, seen{off: span(0, port)})
+	for range 25 {
+		w := s.record(seen{blind: span(0, port)})
+		w.Unpolled = func(lines lineset.Set) lineset.Set { return lines }
+		s.step(w)
+	}
+	s.play(40, seen{})
+	s.expectPages(0)
+}

@@ -36,8 +36,12 @@ func (t *Tracker) unused() *census {
 	return t.topology.censusOf(lines)
 }
 
-// unpaged returns those lines of a mask that are in an incident, unless that has paged for a place.
+// unpaged returns those lines of a mask that are in an incident, unless they count for a place's page.
 func (t *Tracker) unpaged(mask lineset.Mask) (parts []part) {
+	if lent := t.lentToPages(); len(lent) > 0 {
+		wanted, told := mask, lent.Bitmap()
+		mask = func(at int) uint64 { return wanted(at) &^ told.Word(at) }
+	}
 	for _, c := range t.cases {
 		paged := c.Severity == Critical || c.Lines >= t.policy.PageLines // The latter pages as this window ends.
 		if !paged || c.Ruled || c.Scattered && !c.whole && t.window > c.Settles {

@@ -162,11 +162,13 @@ func (s side) fullestSpan(parts []part) (first int64, most lineset.Set) {
 		if !ticketed || lines.Len() < max(s.policy.PageLines, most.Len()+1) {
 			continue
 		}
-		ports := s.topology.byHolder(lines)
+		// A modem that is switched off may alert and then have no samples.
+		// So blind lines count only if as many still alert, or they are a quarter of their port.
+		ports, failing := s.topology.byHolder(lines), lines.In(s.history.failing)
+		halfAlert := 2*failing.Len() >= lines.Len()
 		lines = lines.Where(func(line uint32) bool {
 			port := s.topology.holding(line)
-			// A modem that is switched off may alert and then have no samples, so blind lines must be a quarter of their port.
-			counts := s.history.failing(int(line/64))>>(line%64)&1 != 0 || dominant(ports[port].Len(), s.topology.size(port))
+			counts := halfAlert || failing.Has(line) || dominant(ports[port].Len(), s.topology.size(port))
 			return counts && ports[port].Len() >= 3
 		})
 		if lines.Len() > most.Len() {
