@@ -16,6 +16,21 @@ type Spell struct {
 // value looks among the declared labels too, since one metric's profile may name a label that another's does not.
 func (s *Spell) value(name string) string { return cmp.Or(s.Rest.Get(name), s.Part.Get(name)) }
 
+// fits reports whether a spell shares any name with some labels, and whether it has none of them with another value.
+func (s *Spell) fits(labels [][2]string) (shared, fits bool) {
+	for _, label := range labels {
+		own := s.Part.Get(label[0])
+		if own == "" {
+			own = s.Rest.Get(label[0])
+		}
+		if own != "" && own != label[1] {
+			return true, false
+		}
+		shared = shared || own != ""
+	}
+	return shared, true
+}
+
 func (s *Spell) sameLabels(other *Spell) bool { return s.Rest == other.Rest && s.Part == other.Part }
 
 // fills reports whether a spell has had two polls, and lies wholly between two times. One poll may be of a slower link beside the others.

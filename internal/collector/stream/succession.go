@@ -11,6 +11,8 @@ import (
 //   - Some polled metric of the line has gone from the old value to the new.
 //   - No polled metric has had both at one time, but for a single poll as they changed.
 //   - Nor have the states: none had the new value until the old one's last word, unless the labels have only gone back to it.
+//
+// Only a port's own polls and those of the whole line count, if they have had both values.
 
 // LastWord is how far apart the words of one event may come: an old modem's last and a new one's first, or the states that begin a subscription.
 const LastWord = 5 * time.Second
@@ -33,15 +35,22 @@ type Evidence struct {
 	// Polls has the line's polled metrics.
 	Polls []History
 
-	// changes has what Polls shows of each change of a label that has been asked about. All of a line's ports ask about the same.
+	// changes has what Polls shows of each change of a label that has been asked about, and ports has Polls as each port sees it.
 	changes map[labelChange]finding
+	ports   map[Labels][]History
 }
 
-type labelChange struct{ name, from, to string }
+// A labelChange is of one port, or of the whole line if that is empty.
+type labelChange struct {
+	port           Labels
+	name, from, to string
+}
 
 // A finding is what a line's polled metrics show of one change.
 type finding struct {
-	overlapped, begun bool
+	// compared says that some metric has had both values, and polledAnew that some has had the new one.
+	compared, polledAnew bool
+	overlapped, begun    bool
 	// over has the metrics that have completed it.
 	over []change
 }
@@ -50,20 +59,39 @@ type finding struct {
 func (e *Evidence) Reset() {
 	e.Words, e.Polls = e.Words[:0], e.Polls[:0]
 	clear(e.changes)
+	clear(e.ports)
 }
 
+// find goes by a port's own polls where they have had both values. Another port may have had its new ifIndex all along, or be renamed later.
 func (e *Evidence) find(label labelChange) finding {
+	own := e.findIn(label)
+	if own.compared || label.port == "" {
+		return own
+	}
+	label.port = ""
+	pooled := e.findIn(label)
+	if pooled.overlapped && own.polledAnew { // Its old polls may have been dropped, and other ports' cannot contradict what they showed.
+		return finding{}
+	}
+	return pooled
+}
+
+func (e *Evidence) findIn(label labelChange) finding {
 	found, known := e.changes[label]
 	if known {
 		return found
 	}
-	for i := 0; i < len(e.Polls) && !found.overlapped; i++ {
-		polls := &e.Polls[i]
-		if !polls.has(label.name, label.from) || !polls.has(label.name, label.to) {
+	all := e.pollsOf(label.port)
+	for i := 0; i < len(all) && !found.overlapped; i++ {
+		polls := &all[i]
+		if !polls.has(label.name, label.to) {
+			continue
+		}
+		if found.polledAnew = true; !polls.has(label.name, label.from) {
 			continue
 		}
 		c := change{polls.turns(label.name, label.from), polls.turns(label.name, label.to), polls.Forgotten}
-		found.overlapped, found.begun = c.overlaps(), found.begun || c.hasBegun()
+		found.compared, found.overlapped, found.begun = true, c.overlaps(), found.begun || c.hasBegun()
 		if c.hasBegun() && c.isOver() {
 			found.over = append(found.over, c)
 		}
@@ -73,6 +101,39 @@ func (e *Evidence) find(label labelChange) finding {
 	}
 	e.changes[label] = found
 	return found
+}
+
+// pollsOf returns the line's polls less those of other ports, or none if the port has none of its own.
+func (e *Evidence) pollsOf(port Labels) []History {
+	if port == "" {
+		return e.Polls
+	}
+	polls, known := e.ports[port]
+	if known {
+		return polls
+	}
+	var labels [][2]string
+	for name, value := range port.All() {
+		labels = append(labels, [2]string{name, value})
+	}
+	isPolled := false
+	for _, all := range e.Polls {
+		own := History{Metric: all.Metric, Forgotten: all.Forgotten}
+		for i := range all.Spells {
+			if shared, fits := all.Spells[i].fits(labels); fits {
+				own.Spells, isPolled = append(own.Spells, all.Spells[i]), isPolled || shared
+			}
+		}
+		polls = append(polls, own)
+	}
+	if !isPolled {
+		polls = nil
+	}
+	if e.ports == nil {
+		e.ports = map[Labels][]History{}
+	}
+	e.ports[port] = polls
+	return polls
 }
 
 // MayGoOn reports whether a state has spoken at about another's last word, or later. It is asked before Relate.
@@ -104,7 +165,7 @@ func (e *Evidence) relateIn(name string, old, next Spell) Relation {
 		}
 	}
 	knowsWhole := func(c change) bool { return next.First > c.forgotten }
-	switch found := e.find(labelChange{name, from, to}); {
+	switch found := e.find(labelChange{old.Part, name, from, to}); {
 	case found.overlapped:
 		return Beside
 	case slices.ContainsFunc(found.over, func(c change) bool { return c.explains(old, next) }):
