@@ -208,6 +208,9 @@ func (d *Detector) admit(line int, st *Stream, one stream.Sample, s Sample, refu
 		d.noteOldPoll(line, st, one.Time, one.Time)
 		return Late
 	}
+	if retold := one.Time <= min(o.Source.Since, o.Source.Newest.Time); retold && showsLabels(&m.config) && o.fedBy(st) { // Its rivals' old polls are noted too, and must not seem to have run alone.
+		d.noteOldPoll(line, st, one.Time, one.Time)
+	}
 	if st.Sum != nil {
 		one.Value += d.baseOf(st, one)
 	}

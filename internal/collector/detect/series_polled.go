@@ -48,7 +48,9 @@ func (d *Detector) migrateSpells() {
 			o.Source.Since = o.Source.Newest.Time
 			if d.hasStateOnChange(int(o.Line)) {
 				d.noteSource(m, o)
-				d.forgetPolls(int(o.Line), m.name, o.Source.Since)
+				if past := d.history(int(o.Line), m.name); past != nil {
+					past.ForgetUnsaved(o.Source.Since)
+				}
 			}
 		}
 	}
@@ -56,10 +58,18 @@ func (d *Detector) migrateSpells() {
 
 // forgetPolls says that a metric's history is not whole up to some time.
 func (d *Detector) forgetPolls(line int, metric string, until int64) {
+	if past := d.history(line, metric); past != nil {
+		past.Forget(until)
+	}
+}
+
+// history returns nil if a metric has none.
+func (d *Detector) history(line int, metric string) *stream.History {
 	past := d.histories[d.lines[line]]
 	if at := slices.IndexFunc(past, func(h stream.History) bool { return h.Metric == metric }); at >= 0 {
-		past[at].Forgotten = max(past[at].Forgotten, until)
+		return &past[at]
 	}
+	return nil
 }
 
 // beginAnew is for a replaced state that is sent again. Its earlier words were of another turn, and so ran beside nothing.
@@ -110,6 +120,9 @@ func (d *Detector) notePolls(line int, metric string, polls stream.Spell) {
 		}
 	}
 	d.noteSpell(line, metric, polls)
+	if past := d.history(line, metric); past != nil {
+		past.Retell(polls.First, polls.Last)
+	}
 }
 
 // An evidenceCache has that of one line's metric, for as long as no sample can come. Whatever asks for any begins by dropping it.

@@ -175,3 +175,41 @@ func TestADeadLinkAlertsThoughItsBackupsStateIsSentAgain(t *testing.T) {
 		}
 	}
 }
+
+// upgradedAfterARename returns a line that b84e5594 saved, whose job had gone from a to b.
+func upgradedAfterARename() (*renamedLine, []jobTurn) {
+	l, turns := newRenamedLine(1), turnsBeforeAnUpgrade["renamed-in-a-fault"]
+	must.Do(l.Load(must.Get(os.ReadFile("testdata/b84e5594-renamed-in-a-fault.baselines"))))
+	l.window = 10 * len(turns)
+	l.Open(int64(firstTest+l.window), 0)
+	return l, turns
+}
+
+func TestOldPollsFromBeforeAnUpgradeProveARenameOnceTheyLeaveNoGap(t *testing.T) {
+	t.Parallel()
+	for retold, want := range map[int]stream.Relation{0: stream.Unproven, 50: stream.Unproven, 60: stream.Replaced} {
+		l, turns := upgradedAfterARename()
+		for window := range retold {
+			l.send("in_errors", turns[window/10].job, Sample{Time: timeOf(10*window + 1), Value: 7, Freshness: stream.ReadBack})
+		}
+		l.poll("b", 3)
+		states, _ := l.siblings(0, l.ids["link_up"])
+		_, old := l.bound(states[0])
+		_, next := l.bound(states[1])
+		l.dropEvidence()
+		if got := l.evidence(states[0]).Relate(old.spell(), next.spell()); got != want {
+			t.Errorf("after %d old polls, %s and %s have the relation %d, and not %d", retold, old.Source.Rest, next.Source.Rest, got, want)
+		}
+	}
+}
+
+func TestKnownIssueARenameFromBeforeAnUpgradeThatIsUndoneInAFaultOutlastsTheRepair(t *testing.T) {
+	t.Parallel()
+	l, _ := upgradedAfterARename()
+	l.poll("b", 10)
+	l.turn("b", 0)
+	l.turn("a,k8s=p2", 0)
+	l.turn("a,k8s=p2", 1)
+	p := l.poll("a,k8s=p2", 30)
+	knownbug.Shows(t, !(p > alertAt), "long after its repair, p = %g", p)
+}

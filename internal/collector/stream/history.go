@@ -2,6 +2,7 @@ package stream
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -44,7 +45,8 @@ func (s *Spell) fills(from, to int64) bool {
 
 // overlaps reports whether two spells have more in common than one's last poll and the other's first.
 func (s *Spell) overlaps(other *Spell) bool {
-	onePoll := min(max(s.Step, other.Step)/2, int64(LastWord))
+	step := min(cmp.Or(s.Step, other.Step), cmp.Or(other.Step, s.Step)) // The longer may be of a pause, or of slower polls since.
+	onePoll := min(step/2, int64(LastWord))
 	precedes := func(a, b *Spell) bool { return a.Last < b.First || a.Last <= b.First+onePoll && a.First < b.First }
 	return !precedes(s, other) && !precedes(other, s)
 }
@@ -68,6 +70,44 @@ type History struct {
 	Spells []Spell
 	// Forgotten is the end of the last spell that had to go, or that an earlier release did not note. Whatever ended by then may have had another beside it.
 	Forgotten int64
+
+	unsaved *unsavedPast
+}
+
+// An unsavedPast is what an earlier release did not note. A relay or Kafka may tell it again.
+type unsavedPast struct {
+	// until is its end, and lost that of what is forgotten for any other reason.
+	until, lost int64
+	// The old polls that have come since go back to retoldFrom. They leave no gap once they have reached until.
+	retoldFrom int64
+	hasNoGap   bool
+}
+
+// Forget says that the history is not whole up to some time.
+func (h *History) Forget(until int64) {
+	if h.Forgotten = max(h.Forgotten, until); h.unsaved != nil {
+		h.unsaved.lost = max(h.unsaved.lost, until)
+	}
+}
+
+// ForgetUnsaved is Forget for a time that Retell may fill.
+func (h *History) ForgetUnsaved(until int64) {
+	if h.unsaved == nil {
+		h.unsaved = &unsavedPast{lost: h.Forgotten, retoldFrom: math.MaxInt64}
+	}
+	h.Forgotten, h.unsaved.until = max(h.Forgotten, until), max(h.unsaved.until, until)
+}
+
+// Retell takes the times of some old polls, which have been added.
+func (h *History) Retell(first, last int64) {
+	past := h.unsaved
+	if past == nil || first > past.until {
+		return
+	}
+	past.retoldFrom, past.hasNoGap = min(past.retoldFrom, first), past.hasNoGap || last >= past.until
+	if past.hasNoGap {
+		h.Forgotten = max(past.lost, past.retoldFrom)
+	}
 }
 
 // A history keeps fewSpells however old they are, and up to mostSpells for spellsKeptFor.
@@ -94,7 +134,7 @@ func (h *History) Add(s Spell) {
 		if len(h.Spells) < mostSpells && oldest.Last > s.Last-spellsKeptFor {
 			break
 		}
-		h.Forgotten = max(h.Forgotten, oldest.Last)
+		h.Forget(oldest.Last)
 		h.Spells = slices.DeleteFunc(h.Spells, func(other Spell) bool { return other == oldest })
 	}
 	h.Spells = append(h.Spells, s)

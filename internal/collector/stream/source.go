@@ -33,6 +33,8 @@ type Source struct {
 	resumed int64 // that of the next
 	doubled int64 // the time of the last poll that had two samples
 	slope   float64
+	// reloaded says that step is the first since a load, so it may be as long as the collector was down.
+	reloaded bool
 }
 
 // Slope returns by how much a second the newest sample rose from the one before.
@@ -54,6 +56,7 @@ func (src *Source) Note(s Sample) {
 	if gap == 0 {
 		return
 	}
+	src.reloaded = src.step == 0 && src.Since < last.Time
 	if src.slope = (s.Value - last.Value) * 1e9 / float64(gap); src.step > 0 && gap > src.step+src.step/2 {
 		src.left, src.resumed, gap = last.Time, s.Time, src.step+src.step/8
 	}
@@ -80,7 +83,11 @@ func (src *Source) BeginSpell() { src.Since = paused }
 
 // Spell returns the source's present one.
 func (src *Source) Spell() Spell {
-	return Spell{Part: src.Part, Rest: src.Rest, First: min(src.Since, src.Newest.Time), Last: src.Newest.Time, Step: src.step}
+	spell := Spell{Part: src.Part, Rest: src.Rest, First: min(src.Since, src.Newest.Time), Last: src.Newest.Time}
+	if !src.reloaded {
+		spell.Step = src.step
+	}
+	return spell
 }
 
 // Yield takes the time of a poll under other labels. If the source was silent then, it ends a spell before that, and returns it.

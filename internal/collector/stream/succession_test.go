@@ -42,3 +42,19 @@ func TestAStateIsReplacedOnlyWithProof(t *testing.T) {
 		}
 	}
 }
+
+// Two links share eight polls of half a second. One goes on alone, and its first poll after a restart comes late.
+func TestAPauseDoesNotMakeAnOverlapPassForOnePoll(t *testing.T) {
+	const poll = int64(time.Second / 2)
+	for _, oldStep := range []int64{poll, 0} { // A series that was loaded has none.
+		old := Spell{Rest: "k=a", First: poll, Last: 30 * poll, Step: oldStep}
+		next := Source{Identity: &Identity{Rest: "k=b"}, Since: 23 * poll, Newest: Sample{Time: 100 * poll}}
+		for at := range int64(3) {
+			next.Note(Sample{Time: (120 + at) * poll})
+			evidence := Evidence{Polls: []History{{Spells: []Spell{old, next.Spell()}}}}
+			if got := evidence.Relate(old, Spell{Rest: "k=b", First: 35 * poll, Last: 35 * poll}); got != Beside {
+				t.Errorf("with an old step of %d, poll %d makes the relation %d", oldStep, at, got)
+			}
+		}
+	}
+}
