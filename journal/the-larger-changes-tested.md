@@ -11,8 +11,10 @@ Three testers had about an hour each on b84e5594. Others then had 20 to 30 minut
 | [Replaced states, and slow disks](bugs/the-rule-for-replaced-states-tested.md) | 9 | 8 |
 | [Detection](bugs/fixes-of-doubtful-evidence-tested.md), ports and pings | 8 | 7 |
 | [Lists of lines](bugs/lists-beside-other-edits.md), NetBox and the console | 6 | 4 |
-| The fixes of pages and NetBox, again | 9 | 9 |
+| [The fixes of pages](bugs/standing-faults-tested-again.md) and NetBox, again | 9 | 9 |
 | The fixes of states and detection, again | 6 | 6 |
+
+Of the last two rows' 15 finds, 10 were fixed, and 5 are known issues. Those last fixes have had no tester.
 
 **Each new rule fixed its kind and broke its neighbours.** The random tests that guard the rules passed all along. What they do not draw, the testers did: upgrades, a device's own stamps, lines of many ports, and slow polls.
 
@@ -33,10 +35,11 @@ Its author loosened three rules, and a second reader took two of them and half o
 
 ## Leads
 
+- After a crash, a wrong finding that a state was replaced lasted one window, and yet its dead line stayed healthy. The trigger is gone, but why it stayed was not traced. Start here.
 - An upgrade from 0.7.0 once delayed `ticket_after` and `--up-to` by 12 to 20 windows.
 - Cut off from their relay, two collectors once reported old faults again after 10 s.
 - On b84e5594 and since, a dead link read healthy in a fuzzer if slow polls overlapped only once. And a decay that stays 5 dB down and wobbles stops alerting.
 - Both fuzzers of renames timed out as they replaced collectors, on old and new builds. So new members were tested only by wiping baselines.
 - Beside a feed of leases, `apply --wait` can exit with 1 though it applied.
 - `accept --incident` on a merged incident says only that the body needs `lines`.
-- With a load of 300, `TestEveryActKeepsThePromises` deferred 362 of 398 windows. Its late lists then ended out of order, as they may after an outage, and its rules `in-order` and `chain` broke.
+- With a load of 300, `TestEveryActKeepsThePromises` deferred 362 of 398 windows. Its late lists then ended out of order, as they may after an outage, and its rules `in-order` and `chain` broke. Under that load an acknowledged fault also paged again in `TestRealAlertmanagersThroughFailoversAndAnOutage`, and drills failed or timed out. All passed on a quiet machine.
