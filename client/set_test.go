@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -136,7 +137,11 @@ func TestALargeRecordComesFromAnotherReplicaIfThePreferredOneIsFrozen(t *testing
 	number := c.DecideAfter(0, apitest.Scatter(lines, lines), nil)
 	reader := c.Client(principal.Reader)
 	c.Replicas[reader.Preferred()].Set(apitest.Paused)
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second) // Less than a replica's own timeout.
+	limit := 30 * time.Second // Less than a replica's own timeout.
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		limit = 10 * time.Minute // The detector makes the read itself take many seconds of a core. The plain build checks the time.
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	if window, err := reader.Await(ctx, number, time.Minute); err != nil || len(window.Alerts) != lines {
 		t.Fatal(err)
