@@ -33,6 +33,28 @@ It now also covers restores, corruption, probes and pages, and each of its 42 ne
 
 Its author loosened three rules, and a second reader took two of them and half of the third. The other half would have turned the late alert above into a note, so that rule still breaks.
 
+## What the fixes cost together
+
+These are milliseconds, in three alternate runs on a machine that ran nothing else.
+
+| benchmark | b84e5594 | c4699ac7 |
+| --- | --- | --- |
+| A collector's `AFedWindow` | 76, 70, 82 | 78, 76, 79 |
+| Its test's `Window` | 4.4, 4.4, 4.7 | 4.8, 5.2, 4.7 |
+| A relay's `Take` | 0.83, 0.81, 0.93 | 0.79, 0.89, 0.83 |
+
+## CI did not pass here
+
+| commit | result |
+| --- | --- |
+| 280d9128 | The lanes in real time failed, at a load of 300. It was stopped. |
+| f302c341 | All passed but two things. A build was killed from outside, so the manual's drill did not run. And [one test timed out](bugs/large-read-times-out-under-the-race-detector.md) under the race detector. |
+| c4699ac7 | Unit tests, lint, benchmarks and installs passed. `TestEveryActKeepsThePromises`, `TestAnUpgradeLosesNothing`, `TestRealAlertmanagersThroughFailoversAndAnOutage` and `TestARelayFollowsEditsAndMoves` failed. It was stopped with 272 of about 900 queued jobs left, and none failed by then. |
+
+In the last run the virtual machine's host took 39% of its processor time, in one sample near the end. Reports came seconds late, and that is the likely cause.
+The last three of those tests then passed once with nothing else running, the upgrade only from 0.7.0. The first was not run again.
+The Alertmanager test failed in the same way in both starved runs: an acknowledged fault paged again after the outage. That was not traced.
+
 ## Leads
 
 - After a crash, a wrong finding that a state was replaced lasted one window, and yet its dead line stayed healthy. The trigger is gone, but why it stayed was not traced. Start here.
