@@ -1,7 +1,9 @@
 package incidents_test
 
 import (
+	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -91,5 +94,29 @@ func TestAnAcceptanceEndsNoLaterFaultThatGoesBlind(t *testing.T) {
 		d.play(3, port, nil)
 		d.play(60, nil, port)
 		d.expect("after a new fault", incident.Fault)
+	})
+}
+
+func TestAnAcceptedPortThatDiesWhileItLearnsItsNewLevelKeepsItsPage(t *testing.T) {
+	withDeadPort(t, func(d *deadPort) {
+		var learning atomic.Bool
+		learning.Store(true)
+		d.stop()
+		d.Runner.WhyBlind = func(context.Context, uint32) wire.Reason {
+			if learning.Load() {
+				return wire.Reason{Metric: wire.WarmingUp, Value: 300}
+			}
+			return wire.Reason{}
+		}
+		d.stop = d.Lead()
+		d.accept()
+		d.play(10+d.random.IntN(30), nil, port)
+		d.expect("while it learns", incident.Fault)
+		learning.Store(false)
+		d.play(90, nil, port)
+		d.expect("after its samples have stopped", incident.Fault)
+		d.accept()
+		d.play(25, nil, port)
+		d.expect("after it is accepted as dead", "")
 	})
 }

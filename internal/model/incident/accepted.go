@@ -14,7 +14,7 @@ func (t *Tracker) releaseAccepted(w Window) {
 	h, before := &t.history, t.diary.newest(topicOutOfService)
 	lines := before.In(func(at int) uint64 { return t.active.Word(at) & h.unseen.Word(at) &^ h.alerted(at) })
 	for _, acceptance := range w.Accepted {
-		lines = lines.Union(t.release(acceptance, w.Faulty))
+		lines = lines.Union(t.release(acceptance, w))
 	}
 	if lines.Len() != before.Len() || len(lines.Without(before)) > 0 {
 		t.diary.replace(entry{topicOutOfService, t.window}, lines)
@@ -22,10 +22,18 @@ func (t *Tracker) releaseAccepted(w Window) {
 	t.spare(lines.In(h.dark))
 }
 
-// release takes an acceptance's blind lines out of the faults that they had then, and returns them. One that has failed again stays.
-func (t *Tracker) release(acceptance Cohort, faulty func(line uint32) bool) (released lineset.Set) {
-	held := acceptance.Lines.In(t.history.resting).In(t.held.Word).Where(func(line uint32) bool { return !faulty(line) })
-	if len(held) == 0 {
+// askedIfAlive is about how many of an acceptance's blind lines their collectors are asked.
+const askedIfAlive = 16
+
+// release takes an acceptance's dead lines out of the faults that they had then, and returns them. One that has failed again stays.
+// A line that is learning its new level is blind too, and must still page if it dies meanwhile.
+// So lines are judged only as their alerts or the acceptance cease to be recent, and all stay if any has samples.
+func (t *Tracker) release(acceptance Cohort, w Window) (released lineset.Set) {
+	held := acceptance.Lines.In(t.history.resting).In(t.held.Word).Where(func(line uint32) bool { return !w.Faulty(line) })
+	if t.window != acceptance.Onset+recent {
+		held = held.In(func(at int) uint64 { return t.history.alerts.word(at, recent) })
+	}
+	if len(held) == 0 || w.Mending != nil && len(w.Mending(sampleOf(held, askedIfAlive))) > 0 {
 		return nil
 	}
 	mask := held.Bitmap().Word
