@@ -26,7 +26,7 @@ Both were left by [the first fix](edge-accept-ignored-by-pinged-port.md) of edge
 
 **Tests.** `TestAnAcceptanceWaitsForTheLossOnlyInMembersThatHaveJustStarted` and `TestTheProberIsToldOnceOfAnAcceptanceThatCameWhileItWasDown`.
 
-**Cost.** If a port is accepted for its light while most of its committee restart, a slight loss that begins in those 15 minutes is accepted too. Its lines' own tests still apply.
+**Cost.** It [also took later losses](acceptance-takes-a-later-loss.md) in members that were running. If a port is accepted for its light while most of its committee restart, a slight loss that begins in those 15 minutes is accepted too. Its lines' own tests still apply.
 
 **Left.** The wait is not saved, so a second restart before the loss is found forgets it.
 

@@ -98,3 +98,27 @@ func TestAnAcceptedLossThatEasesStaysAccepted(t *testing.T) {
 		}
 	}
 }
+
+// As after an upgrade, the members have run for only a few minutes as a port is accepted for its light.
+func TestALossThatBeginsAfterAnAcceptanceIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	const perPort = 16
+	for seed := range uint64(4) {
+		random := rand.New(rand.NewPCG(seed, 7))
+		run := New(Config{
+			Lines: access.New(4*perPort, access.Mix{}, seed), Seats: []int{3, 7}[seed%2], Seed: seed,
+			Topology: Topology{perPort, 2}, StateLimits: true, PlacesOnly: true,
+		})
+		tally(run, time.Duration(3+random.IntN(50))*Window)
+		run.Accept(perPort)
+		harm(run.Lines[:perPort], access.Fault{From: run.Now + time.Duration(random.IntN(12))*Window, Until: time.Hour, Loss: 0.06 + 0.04*random.Float64()})
+		alerted := false
+		for range 10 * time.Minute / Window {
+			run.Next()
+			alerted = alerted || slices.ContainsFunc(run.Places, func(p fdr.PlaceCandidate) bool { return p.Key == run.Topology.Key(0) })
+		}
+		if !alerted {
+			t.Errorf("seed %d: the port never alerted", seed)
+		}
+	}
+}

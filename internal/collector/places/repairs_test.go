@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestAFallEndsOnlyOnceWhatIsLeftOfItWouldBeNoFall(t *testing.T) {
@@ -67,4 +68,24 @@ func TestAReportHasRoomForAllOfItsSmallPorts(t *testing.T) {
 			t.Errorf("%v is not listed", key)
 		}
 	}
+}
+
+func TestKnownIssueOneModemThatIsOffHidesTheRepairOfAPortOfFourLines(t *testing.T) {
+	p := newPort()
+	p.SetPools(p.lines, []Pool{{Key: 1, Lines: sixteen[:4]}})
+	p.poll(200, 0)
+	if p.poll(10, -1.5) == 0 {
+		t.Fatal("the fall was not found")
+	}
+	level := p.level
+	p.level = func(line int, dB float64) float64 {
+		if line == 0 {
+			return 0 // It has no reading.
+		}
+		return level(line, dB)
+	}
+	onset := p.window
+	p.poll(10, -1.5)
+	p.poll(100, 0)
+	knownbug.Shows(t, p.Witness(0).cleared < onset, "after 100 good polls of three lines, the fall has not ended")
 }

@@ -40,8 +40,8 @@ type pool struct {
 	side  fdr.PlaceKey
 	alibi alibi
 
-	// A member has found any loss that the pool had at its start by knownAt. An acceptance before that is awaited.
-	knownAt time.Duration
+	// An acceptance is awaited if it came as the pool was made, when nothing was known of its loss.
+	madeAt  time.Duration
 	awaited bool
 
 	accepted places.Accepted
@@ -133,7 +133,7 @@ func (p *Prober) regroup() {
 }
 
 func newPool(key fdr.PlaceKey, now time.Duration) *pool {
-	return &pool{key: key, knownAt: now + findsLossWithin, heardAt: now, silentAt: never, singleAt: longAgo, fadedAt: now, following: following{tippedFrom: longAgo, tippedAt: longAgo}}
+	return &pool{key: key, madeAt: now, heardAt: now, silentAt: never, singleAt: longAgo, fadedAt: now, following: following{tippedFrom: longAgo, tippedAt: longAgo}}
 }
 
 // testsPlaces leaves out connections, which may take different paths, and a fixed rate, which measures no modem.

@@ -10,8 +10,10 @@ import (
 // An operator's acceptance of most of a pool's lines is one of the pool. As with a line, its silence then says nothing until it
 // has answered again, and its loss is normal until it is repaired. The accepted loss is kept with each line, so it outlasts a new name for their port.
 
-// A member that has only just started has not found the loss yet, so the acceptance waits for that.
+// A member that was down as an acceptance was given has not found the loss yet, so the acceptance waits for that.
 const (
+	// hearsWithin is how soon after its start it hears of one. If it has watched the pool for longer, a loss that it finds later is new.
+	hearsWithin = 15 * time.Second
 	// findsLossWithin allows for slight loss on modems whose limits are not stated.
 	findsLossWithin = 15 * time.Minute
 	// Evidence of measuredAt has had pings enough to measure the loss, and is not yet reported.
@@ -39,7 +41,7 @@ func (p *Prober) settleAcceptance(pl *pool) {
 // accept ends the findings that stand against a pool.
 func (p *Prober) accept(pl *pool) {
 	dead, lossy := pl.silence.P(p.now) <= notableAt, pl.scatter.E(p.now) >= 1/notableAt
-	pl.awaited = !dead && !lossy
+	pl.awaited = !dead && !lossy && p.now-pl.madeAt <= hearsWithin
 	if dead {
 		for _, l := range pl.lines {
 			l.pooled.hasAnswered = false
@@ -53,7 +55,7 @@ func (p *Prober) accept(pl *pool) {
 
 // acceptAwaited takes a loss that a member finds soon after its start for the one that was accepted.
 func (p *Prober) acceptAwaited(pl *pool) {
-	if pl.awaited && p.now < pl.knownAt && pl.scatter.E(p.now) >= measuredAt {
+	if pl.awaited && p.now-pl.madeAt < findsLossWithin && pl.scatter.E(p.now) >= measuredAt {
 		pl.awaited = false
 		p.acceptLoss(pl, pl.scatter.Loss())
 	}
