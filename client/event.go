@@ -13,7 +13,7 @@ import (
 type Event struct {
 	// Seq counts from 1. It skips numbers only at a restore.
 	Seq uint64 `json:"seq"`
-	// Type is "opened", "grew", "escalated", "recovering", "relapsed", "flapping",
+	// Type is "opened", "grew", "escalated", "spread", "recovering", "relapsed", "flapping",
 	// "shifted", "retired", "resolved", "merged", "absorbed", "acknowledged", "unacknowledged", "noted", "silenced", "prolonged" or "unsilenced".
 	// An operator's act is "changed", or "downloaded" for a backup.
 	Type string    `json:"type"`

@@ -195,7 +195,7 @@ func (c *Client) IncidentEvidence(ctx context.Context, id uint64) iter.Seq2[Evid
 }
 
 // Acknowledge takes an incident, in the operator's name. The first acknowledgement
-// stands, until the incident escalates, widens, spreads, comes back after it was resolved, or outlasts a silence.
+// stands, until the incident escalates or pages again. docs/reference/incidents.md lists when it does.
 func (c *Client) Acknowledge(ctx context.Context, id uint64) (Incident, error) {
 	return post[Incident](ctx, c, incidentPath(id, "/acknowledge"), struct{}{})
 }

@@ -21,7 +21,7 @@ Names are without their `Test`.
 | --- | --- | --- | --- |
 | APageThatRangThoughItsPostFailedEndsAfterACrash | It is gone. If a proxy loses every answer and Alertmanager then crashes, an acknowledged page now stays open, which is a `TestLimit`. | [It asked for the opposite of another test](bugs/page-acknowledged-fault-rings-after-502.md), on the same answers. | Yes |
 | AQuestionFromAnEarlierReleaseLeavesItsLinkOpen | It is gone, and collectors of 0.4.0 do lose their links. | [Their code was deleted](manual-read-afresh.md#the-guarantees-against-those-of-060). | **Refused** |
-| ALineWithNoStateIsBlindForAnHourAtMostOnADeepTopic | Its line now has traffic. With its old samples, an idle interface, the line stays blind with no bound. A new test asks for that. | [A dead link sends the same](feeds-that-fall-behind.md), and read healthy. That entry does not name this test. | **None is recorded** |
+| ALineWithNoStateIsBlindForAnHourAtMostOnADeepTopic | Its line now has traffic. With its old samples, an idle interface, the line stays blind with no bound. A new test asks for that. | [A dead link sends the same](feeds-that-fall-behind.md), and read healthy. That entry does not name this test. | **Only after the commit.** It was accepted: the old input cannot be told from a dead link. |
 | TheFirstPageSaysWhyOrGoesWithout | If nobody answers, a page may take 3 s, and not 0.3. Under another leader it may take one round trip more. | [Slow answers made power cuts page](bugs/page-slow-answers-make-power-cut-page.md), and [the test assumed its leader](bugs/first-page-test-assumed-its-leader.md). | Yes |
 | The drills in `internal/aggregator/admin` | Their feed has milder noise, and repeats. They have lost three excuses, so their checks are stricter. | [Drills with a looped feed](drills-with-a-looped-feed.md) | Yes |
 | EndToEnd | Its fleet settles for 2 s before it is scored. It needs the tag `integration`, and not `lengthy`. | [It scored its own start](bugs/live-demo-scores-its-own-start.md). | Yes |
