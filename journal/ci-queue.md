@@ -66,6 +66,16 @@ The README's command had grown to 371 s on two cores of a busy machine, after a 
 **What stands in the way.** The other profiles are flat. Half of the race detector's time is its own. The trial's 1,500 core-seconds are mostly the collector's test, and the rest is CSV. Simulated clusters spend 22% on handshakes, and 11% on stepping every open window whenever the newest needs it.
 The largest waste is the idle half of the pool, which is the price of cores of their own.
 
+## The tests in real time go first
+
+CI refused 4e807e19. Four tests in real time failed, in a run that took 1,235 s where the last had taken 1,021. Two runs on the developers' machine had failed likewise, one while its host took 39% of the processor time.
+
+That host takes nothing while 8 of 32 cores are busy, 0.4% with 16, and 9% with all, in one sample each. So cores of their own did not shield those tests from the queue beside them. Benchmarks and installs also shared their disk.
+
+The first guess was that the drills had become heavier. They had not: `TestAnUpgradeLosesNothing` took 1.3 cores, and 1.6 on b84e5594. With less, its collectors skip windows, as they should, and its fault is then missing from those.
+
+They now run first, on 28 cores, beside only the queue's longest job. No test was changed for that.
+
 ## A second look
 
 The jobs were listed before and after the moves to `audit/`. Every test in the tree is in a job, once for each build. The ten names that are gone are nine known issues, which were fixed or renamed, and one renamed test.
