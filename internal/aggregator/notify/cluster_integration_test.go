@@ -16,14 +16,18 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/topology"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
+
+const allLines = 9600
 
 // Three aggregators send to three Alertmanagers, of which one is dead and one starts late.
 func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
@@ -38,7 +42,7 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 	c, err := cluster.Create(cluster.Config{
 		Binary: binary, Aggregators: 3,
 		Options: folder.Options{
-			Inventory: topology.SyntheticInventory(9600), Collectors: placement.SyntheticCollectors(3),
+			Inventory: topology.SyntheticInventory(allLines), Collectors: placement.SyntheticCollectors(3),
 			PerLine: 3, Window: 250 * time.Millisecond,
 		},
 		Flags: func(int) (flags []string) {
@@ -116,7 +120,7 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 
 	t.Log("the majority is lost")
 	old = leader()
-	down := []int{old, (old + 1) % 3}
+	down, lostAt := []int{old, (old + 1) % 3}, time.Now()
 	for _, index := range down {
 		c.Aggregator(index).Kill()
 	}
@@ -124,7 +128,18 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 	for _, index := range down {
 		check(t, c.Start(index))
 	}
-	expect(first, "resolved "+outage)
+	leader()
+	// Windows are so short here that a second more or less for the restart decides whether the outage is a long one.
+	missed := missedInARow(ctx, t, operator, c.Schedule, lostAt)
+	t.Logf("it has missed %d windows in a row", missed)
+	if missed < incident.LongOutage {
+		expect(first, "resolved "+outage)
+	} else {
+		expect(first, "resolved "+outage, "firing QuorvetFault critical 1 2")
+		_, err = operator.Acknowledge(ctx, 1)
+		check(t, err)
+		expect(first, "resolved QuorvetFault critical 1 2")
+	}
 
 	i, err := operator.Incident(ctx, 1)
 	if check(t, err); i.State != "open" || i.Acknowledged == nil || i.Lines != 48 {
@@ -150,4 +165,21 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 	expect(late, "resolved QuorvetFault critical 4")
 	want = all
 	expect(first, "resolved QuorvetFault critical 4")
+}
+
+// missedInARow waits until the present window is decided. It returns the longest run since some time of deferred windows that are all blind.
+func missedInARow(ctx context.Context, t *testing.T, reader *client.Client, schedule wire.Schedule, since time.Time) (longest int) {
+	_, err := reader.Summary(ctx, schedule.At(time.Now()), time.Minute)
+	check(t, err)
+	run := 0
+	for summary, err := range reader.Summaries(ctx, client.Period{From: since}) {
+		check(t, err)
+		if summary.Status == client.Deferred && summary.BlindLines == allLines {
+			run++
+		} else {
+			run = 0
+		}
+		longest = max(longest, run)
+	}
+	return longest
 }
