@@ -9,10 +9,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -61,6 +63,17 @@ func dial(ctx context.Context, network, address string) (net.Conn, error) {
 	return conn, err
 }
 
+// writingInTime keeps a request from leaving after its deadline. A process that wakes from a freeze
+// may write before the context's timer has run, so the connection looks at the clock just before.
+func writingInTime(ctx context.Context) context.Context {
+	deadline, _ := ctx.Deadline()
+	var got atomic.Pointer[httptrace.GotConnInfo]
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn:      func(info httptrace.GotConnInfo) { got.Store(&info) },
+		WroteHeaders: func() { _ = got.Load().Conn.SetWriteDeadline(deadline) }, // They are only in a buffer. If it is closed, the write fails too.
+	})
+}
+
 // Request is a call to the API of the Alertmanager whose Target has the URL.
 type Request struct {
 	URL, Method, Path string
@@ -84,7 +97,7 @@ func (t Target) exchange(ctx context.Context, client *http.Client, r Request) (R
 		query.Add("filter", r.Filter)
 		u.RawQuery = query.Encode()
 	}
-	request, err := http.NewRequestWithContext(ctx, r.Method, u.String(), bytes.NewReader(r.Body))
+	request, err := http.NewRequestWithContext(writingInTime(ctx), r.Method, u.String(), bytes.NewReader(r.Body))
 	if err != nil {
 		return Response{}, err
 	}

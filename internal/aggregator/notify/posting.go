@@ -194,18 +194,19 @@ func (r *receiver) send(ctx context.Context, alerts []alert) (failure error) {
 
 // sendWave posts its batches side by side. Its error is invalid only if no batch has failed in a worse way.
 func (r *receiver) sendWave(ctx context.Context, wave []alert) (failure error) {
-	if r.confirm != nil {
-		if err := r.confirm(ctx); err != nil {
-			return err
-		}
+	began, err := r.confirmLead(ctx)
+	if err != nil {
+		return err
 	}
+	fresh, cancel := context.WithDeadline(ctx, began.Add(requestTimeout))
+	defer cancel()
 	batches := slices.Collect(slices.Chunk(wave, batchSize))
 	failures := make([]error, len(batches))
-	began, turnedAway := time.Now(), r.askAlongside(ctx, wave)
+	turnedAway := r.askAlongside(ctx, wave)
 	var posting sync.WaitGroup
 	for at, batch := range batches {
 		posting.Go(func() {
-			failures[at] = r.post(ctx, "alerts", batch)
+			failures[at] = r.post(fresh, "alerts", batch)
 			r.noteAttempt(batch, turnedAway(failures[at]))
 		})
 	}
@@ -219,6 +220,21 @@ func (r *receiver) sendWave(ctx context.Context, wave []alert) (failure error) {
 		}
 	}
 	return failure
+}
+
+// confirmLead returns a time at which a leader knew that it still led. An answer that was long in coming may have lain unread
+// while this process was frozen, and another leader ended the alerts. So it then asks once more.
+func (r *receiver) confirmLead(ctx context.Context) (time.Time, error) {
+	asked := time.Now()
+	if r.confirm == nil {
+		return asked, nil
+	}
+	err := r.confirm(ctx)
+	if answered := time.Now(); err != nil || answered.Sub(asked) < requestTimeout {
+		return answered, err
+	}
+	err = r.confirm(ctx)
+	return time.Now(), err
 }
 
 // invalid reports whether Alertmanager may have refused only some alerts of a batch, and taken the rest.
