@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -94,9 +95,11 @@ func probeRealTargets(t *testing.T, method Method, raw bool) {
 		t.Errorf("raw is %v", !raw)
 	}
 	run(t, p)
-	time.Sleep(3 * time.Second) // IPv6 finds its neighbour.
+	host.follow(0, func(got counts) bool { return got.answered["[fd01::1]:80"] > 0 }) // IPv6 finds its neighbour.
 
-	got := host.watch(6 * time.Second)
+	got := host.follow(6*time.Second, func(got counts) bool {
+		return !slices.ContainsFunc(host.lines, func(line string) bool { return got.lost[line]+got.answered[line] < 100 })
+	})
 	for i, line := range host.lines {
 		want := [...]float64{0, 1, .3, map[Method]float64{TCP: 1}[method]}[i%4]
 		tries := got.lost[line] + got.answered[line]
@@ -117,11 +120,26 @@ func probeRealTargets(t *testing.T, method Method, raw bool) {
 		{"ip link set near down", 0},
 	} {
 		shell(t, step.script)
-		time.Sleep(timeout + time.Second)
-		if got := host.watch(time.Second); len(got.lost) != step.lost || len(got.answered) > 0 {
+		if got := host.follow(time.Second, losing(step.lost)); len(got.lost) != step.lost || len(got.answered) > 0 {
 			t.Errorf("after %q: lost %v, answered %v", step.script, got.lost, got.answered)
 		}
 	}
+}
+
+// follow returns the results of the probes that leave from a second from now, and for some time at least. It goes on for
+// up to a minute until they are enough, since a starved prober gives its results late, and none for what it lost in a stall.
+func (r *recorder) follow(least time.Duration, enough func(counts) bool) counts {
+	first := time.Now().Add(time.Second + timeout + calmRound) // The time of such a probe's result.
+	r.change(func() { r.since, r.got = first, noCounts() })
+	time.Sleep(time.Until(first) + least)
+	for done := false; !done && time.Since(first) < time.Minute; time.Sleep(10 * time.Millisecond) {
+		r.change(func() { done = enough(r.got) })
+	}
+	return r.take()
+}
+
+func losing(lines int) func(counts) bool {
+	return func(got counts) bool { return len(got.lost) >= lines }
 }
 
 // runInside runs a test again in namespaces of its own.
@@ -229,12 +247,15 @@ func TestLinesWhoseRoutesAreAllWithdrawnLoseTheirProbes(t *testing.T) {
 	host := start()
 	expect := func(when string, lost int) {
 		restarted := start()
-		time.Sleep(timeout + time.Second)
+		var watching sync.WaitGroup
 		for i, host := range []*recorder{host, restarted} {
-			if got := host.watch(time.Second); len(got.lost) != lost {
-				t.Errorf("%s, after %d restarts: lost %v", when, i, got.lost)
-			}
+			watching.Go(func() {
+				if got := host.follow(2*time.Second, losing(lost)); len(got.lost) != lost {
+					t.Errorf("%s, after %d restarts: lost %v", when, i, got.lost)
+				}
+			})
 		}
+		watching.Wait()
 	}
 	for kept.Load() == "" {
 		time.Sleep(10 * time.Millisecond)

@@ -27,6 +27,7 @@ type recorder struct {
 	changed, cutOff  bool
 	well             int // lines, by the cluster
 	got              counts
+	since            time.Time // Earlier results are not counted.
 	seats            int
 	limit            float64
 	coming           bool
@@ -55,6 +56,9 @@ func (r *recorder) Take(results []Result) {
 	r.Lock()
 	defer r.Unlock()
 	for _, result := range results {
+		if result.Time.Before(r.since) {
+			continue
+		}
 		if result.Lost {
 			r.got.lost[result.Line]++
 			continue
@@ -103,13 +107,19 @@ func (r *recorder) aim(addresses ...string) {
 }
 
 // watch returns what is given in so long from now.
-func (r *recorder) watch(d time.Duration) (got counts) {
-	fresh := func() { got, r.got = r.got, counts{map[string]int{}, map[string]int{}, map[string][]float64{}} }
-	r.change(fresh)
+func (r *recorder) watch(d time.Duration) counts {
+	r.take()
 	time.Sleep(d)
-	r.change(fresh)
+	return r.take()
+}
+
+// take returns the counts, and starts them afresh.
+func (r *recorder) take() (got counts) {
+	r.change(func() { got, r.got = r.got, noCounts() })
 	return got
 }
+
+func noCounts() counts { return counts{map[string]int{}, map[string]int{}, map[string][]float64{}} }
 
 func run(t *testing.T, p *Prober) {
 	var running sync.WaitGroup
