@@ -13,4 +13,4 @@
 
 The scoreboard's unused seeds were run before these. On 52803 with no liars, the gauges' rows at polls of 1 to 15 minutes now have 4.1 false lines, against 8.1 before all the fixes, and miss no more faults. Decays over a day are blind for 0.3% of their time at polls of a minute, and no longer 1.9%.
 
-**Left.** A second tester showed that a decay of 16 dB which regains 8 in 12 hours is still blind for nine (`w3f-easing-decay-goes-blind-for-hours`). The rule that ends a new cycle's alert at its turn causes it. It is kept, since it cuts hours of false alerts on healthy lines, and the decay's incident stays open: `TestKnownIssueADeepDecayThatSlowlyRegainsHalfIsBlindForHours`.
+**Left.** A second tester showed that a decay of 16 dB which regains 8 in 12 hours is still blind for nine (`w3f-easing-decay-goes-blind-for-hours`). The rule that ends a new cycle's alert at its turn causes it. It was [later undone for signals](easing-decay-stops-alerting.md).

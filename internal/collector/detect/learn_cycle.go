@@ -108,10 +108,14 @@ func (s *series) stair(m *metric, previous float64, elapsed time.Duration) float
 }
 
 // turnedBack reports whether a trip with no step is well on its way home again, as gradually, and has not stopped. A repair would have been a jump.
+// That excuses a delay or a load, which new demand may give a cycle on any day. A signal that has alerted is harmed for as long as it is down.
 func (s *series) turnedBack(m *metric) bool {
+	if m.isSignal() {
+		return false
+	}
 	c := &s.Baseline.Home.Cycle
 	t, peak := &c.Trip, math.Abs(float64(c.Trip.Peak))
-	smooth := t.Jumps == 0 && t.Back >= 0 && !t.tookStairs()
+	smooth := t.Jumps == 0 && t.Back >= 0
 	turn := max(1, turnShare*peak)
 	if daily := max(c.Habits.Slight.depth(), c.Habits.Marked.depth(), float64(c.Swings[c.side()].Peak)); peak > 1.5*daily {
 		turn += daily // So much may come and go on top of a decay.

@@ -143,6 +143,25 @@ func (t *sideTest) decayLasts() bool {
 	return t.decayed && s.Departed && !stepped
 }
 
+// rewindDecay takes a window that alerts. If a signal's baseline has followed the start of that decay, it goes back to where it stood before.
+// Otherwise the fault would end as soon as it eased a little, with most of it left. A line that has aged goes back only as far as it was in the last few days.
+func (t *sideTest) rewindDecay() {
+	b, f := &t.series.Baseline, &t.series.Fault
+	tetheredSignal := t.m.isSignal() && t.tether > 0
+	stepped := b.Home.Cycle.Trip.Jumps > 0 // See decayLasts.
+	if !tetheredSignal || !t.decayed || stepped {
+		return
+	}
+	stood := min(max(b.Home.Level, b.Least), b.Most)
+	followed := b.Level - stood
+	sameWay := followed*(b.Last-b.Level) > 0
+	if !sameWay || math.Abs(followed) < t.m.settling(b.Level) { // After a shorter way back, the alert would end sooner than decayLasts lets it.
+		return
+	}
+	b.move(stood)
+	f.Onset, f.Stands = f.Onset+followed, f.Stands+followed
+}
+
 // glided takes the distances of two windows in a row from a leashed baseline. It returns how far both are,
 // if that is more than noise and neither is a step past the tolerance. Otherwise it returns 0.
 func (y *reference) glided(before, now float64) float64 {

@@ -4,8 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestASignalThatDimsInStepsOnItsFirstDayAlerts(t *testing.T) {
@@ -66,23 +64,4 @@ func TestADecayThatEasesAndStaysAlertsAgain(t *testing.T) {
 		b.alertsOf(38*360, s)
 		b.alerting(12*360, s)
 	}
-}
-
-// While it climbs, it looks like the end of a new daily cycle's first swing, however deep it still is.
-func TestKnownIssueADeepDecayThatSlowlyRegainsHalfIsBlindForHours(t *testing.T) {
-	t.Parallel()
-	b := newBench(t, 12, Config{})
-	b.metric, b.alert = "rx_power_dbm", alertAt
-	s := every(300, func(line, second int) float64 {
-		hour := float64(second) / 3600
-		return -12 - (16*ramp(hour, 30, 33)-8*ramp(hour, 34, 46))*oneIf(line == 0) + 0.08*b.random.NormFloat64()
-	})
-	b.alertsOf(34*360, s)
-	blind := 0
-	for range 12 * 360 {
-		if math.IsNaN(b.next(s)[0]) {
-			blind++
-		}
-	}
-	knownbug.Shows(t, blind > 360, "over 8 dB down, it is blind for %.1f hours", float64(blind)/360)
 }

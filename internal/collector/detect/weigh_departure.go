@@ -170,6 +170,9 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	if s.habitual(m) || paused {
 		return 0, s.Departed || doubtful
 	}
+	if read && told <= alertAt {
+		t.rewindDecay()
+	}
 	return told * oneIf(warm), doubtful
 }
 
