@@ -43,6 +43,12 @@ func TestStoriesThatOnceFailedPass(t *testing.T) {
 		"outage 12 3; cut n0/p2/0-3; wait 8; cut n0/p2/4-7; wait 10; failover; wait 17; cut n0/p0/16-23",
 		"splitters; cut n0/p2/10-13; wait 1; outage 40 0; cut n0/p0/16-23",
 		"splitters; cut n0/p0/16-23; wait 1; norules; wait 35; repair n0/p0; cut n0/p0/8-15",
+		"splitters; cut n0/p0; cut n0/p1/0-7; wait 23; repair n0/p0/0-7; wait 8; cut n0/p0/0-7; wait 8; cut n0/p1/16-23",
+		"splitters; cut n0/p2/8-15; wait 1; cut n0/p1/24-27; power n0/p0 0 0",
+		"schools; silence n0-2/p0-1 60; cut n1/p1/8-15; wait 22; norules",
+		"cut n0/p1/16-23; silence n0/p1/16-23 30; cut n0/p0/16-23; cut n0/p0-1/0-7; wait 1; silence n0/p0/16-23 30; ack",
+		"cut n0/p1/16-23; silence n0/p1/16-23 12; cut n0/p0/16-23; cut n0/p0-1/0-7; wait 1; silence n0/p0/16-23 12; ack",
+		"cut n0/p0/10-13; wait 1; dark n0/p0/10-13; wait 8; cut n0/p1/16-21",
 	} {
 		t.Run(text, func(t *testing.T) {
 			t.Parallel()

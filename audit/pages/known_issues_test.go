@@ -36,10 +36,6 @@ func TestKnownIssueBlindLinesThatGrowToTenBesideTheirPortsFaultHaveNoPage(t *tes
 	shows(t, placeUnpaged, "dark n0/p0/0-7; cut n0/p0/16-31; wait 35; dark n0/p0")
 }
 
-func TestKnownIssueASplitterThatFailsSoonAfterOtherLinesOfAPageHasNoPage(t *testing.T) {
-	shows(t, ruleUnpaged, "splitters; cut n0/p0; cut n0/p1/0-7; wait 23; repair n0/p0/0-7; wait 8; cut n0/p0/0-7; wait 8; cut n0/p1/16-23")
-}
-
 func TestKnownIssueANodeThatReturnsWithItsRecoveringRegionDoesNotRingAgain(t *testing.T) {
 	shows(t, placeUnpaged, "cut n0-2; wait 1; repair n0; wait 35; repair n0-2; wait 10; cut n0-2")
 }

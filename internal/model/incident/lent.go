@@ -34,6 +34,24 @@ func (c *tracked) lend(parts ...part) {
 	}
 }
 
+// unlend takes some lines that have become an incident's own off those that are lent to it, or they would count twice.
+func (c *tracked) unlend(lines lineset.Set) {
+	for n, p := range c.lent {
+		c.lent[n].Lines = p.Lines.Without(lines)
+	}
+	c.lent = slices.DeleteFunc(c.lent, part.empty)
+}
+
+// withoutLent returns an incident as it would be by its own lines. It is only to be read.
+func (c *tracked) withoutLent() *tracked {
+	if len(c.lent) == 0 {
+		return c
+	}
+	own := *c
+	own.lent = nil
+	return &own
+}
+
 // withLent returns an incident's cohorts, and those of its lent lines if some of its own have failed after a window.
 func (c *tracked) withLent(after int64) []Cohort {
 	if len(c.lent) == 0 || c.Lines == 0 || c.cohorts[len(c.cohorts)-1].Onset <= after {
@@ -82,6 +100,24 @@ func (t *Tracker) lentToPages() lineset.Set {
 func (t *Tracker) lostItsLenders(c *tracked) bool {
 	small := c.Kind == Fault && c.pagedForPlace() && c.Height < t.policy.PageLines && c.site.tier <= tierNode // Wider ones do not count them.
 	return small && 2*(c.Lines+c.borrowed()) <= t.policy.PageLines && t.sibling(c) == nil
+}
+
+// awaitsLenders reports whether a port's page, whose own few lines are well, rang mostly for a rule's lines that are still down.
+// Its outage is not over. If it ended, any line that failed there would make ten with them again.
+func (t *Tracker) awaitsLenders(c *tracked) bool {
+	small := c.Kind == Fault && c.pagedForPlace() && c.Height < t.policy.PageLines
+	if !small || c.site.tier != tierPort || c.muted.By != 0 {
+		return false
+	}
+	lent := 0
+	for _, page := range t.at[c.site] {
+		for _, cohort := range page.cohorts {
+			if page.Ruled && !page.silenced && cohort.Onset <= c.Paged {
+				lent += cohort.Lines.Len()
+			}
+		}
+	}
+	return 2*lent > max(t.policy.PageLines, c.Height+lent)
 }
 
 // countLent has each place's incident count the lines of rules' pages that it would have taken.

@@ -99,6 +99,7 @@ func (t *Tracker) move(to *tracked, parts ...part) {
 		}
 		t.reopen(to)
 		t.held.Include(p.Lines)
+		to.unlend(p.Lines)
 		to.silenced = t.silenced.Has(p.Lines.First())
 		joining = append(joining, p.Cohort)
 	}

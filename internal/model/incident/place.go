@@ -89,6 +89,7 @@ func (s side) place() {
 		parts = append(parts, c.parts(after, s.ungraced(showing))...)
 	}
 	clusters, rest := g.clusters(parts, seeds)
+	s.widenToDarkNodes(clusters)
 	for _, c := range clusters {
 		s.house(c)
 	}
@@ -157,6 +158,7 @@ func (s side) house(c *cluster) {
 		host.note(EventSpread) // With slow polls, any outage looks scattered at first, but not for so long.
 	}
 	stale := host.Paging() && s.window > host.Settles && !host.widened
+	host.again = host.again || s.bringsBack(c, host)
 	host.whole, host.Scattered = true, c.scattered
 	host.ample = host.ample || c.lines >= s.policy.PageLines
 	s.move(host, c.parts...)
@@ -175,6 +177,18 @@ func (s side) house(c *cluster) {
 	if !host.Scattered { // A surge is no place.
 		host.lend(ruled...)
 	}
+}
+
+// bringsBack reports whether a cluster gives a page enough lines from tickets for another outage, and some were silenced out of it.
+// Those are not new to it, nor have they failed again. But no acknowledgement covers lines that outlast their silence.
+func (s side) bringsBack(c *cluster, page *tracked) bool {
+	lines, had := 0, 0
+	for _, p := range c.parts {
+		if p.from != nil && p.from.Severity != Critical && !p.from.Scattered && p.Onset <= page.Settles {
+			lines, had = lines+p.Lines.Len(), had+p.Lines.CountIn(page.ever.Word)
+		}
+	}
+	return page.Paging() && had > 0 && lines >= s.outageLines(page)
 }
 
 // merge ends an incident whose lines have all gone to another.

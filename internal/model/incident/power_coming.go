@@ -55,11 +55,11 @@ func (t *Tracker) awaitPowerCuts() {
 	t.waiting = lineset.Select(t.topology.Len(), t.waiting.Word).Union(held).Bitmap()
 }
 
-// youngWarnings returns the lines that have just alerted in the warnings of ports and nodes, and could yet be part of a page.
+// youngWarnings returns the lines that have just alerted in the warnings of ports and nodes, or in rules' pages. They could yet help a place to page.
 func (t *Tracker) youngWarnings() lineset.Set {
 	var parts []part
 	for _, c := range t.cases {
-		if c.Kind == Fault && c.Severity != Critical && !c.Scattered && c.site.tier > tierLine {
+		if c.Kind == Fault && !c.pagedForPlace() && !c.Scattered && c.site.tier > tierLine {
 			parts = append(parts, c.parts(t.window-young, t.history.alerted)...)
 		}
 	}

@@ -146,7 +146,7 @@ func (t *Tracker) standsThrough(c *tracked, rule PageRule) int64 {
 	case rule.By == "":
 		return t.latestOutage(c)
 	}
-	began := t.latestOutage(c)
+	began := t.latestOutage(c.withoutLent()) // Lines that have had a rule's page do not keep the next splitter from one.
 	if began < c.Paged+young { // That is still the outage for which it rang.
 		began = c.Paged
 	}

@@ -24,10 +24,12 @@ func (t *Tracker) placeStanding() {
 		parts := slices.DeleteFunc(s.standing(s.counts), func(p part) bool { return p.Onset < first || p.Onset >= first+young })
 		g := s.grouping(nil)
 		g.leftover = true // Faults that have gone blind count as they do in what is left of a page.
+		sure, crowded := g.sure, spans[first]
+		g.sure = func(at int) uint64 { return sure(at) | crowded.Word(at) } // So do those that fullestSpan has counted.
 		clusters, _ := g.clusters(parts, nil)
 		for _, c := range clusters {
 			unpaged := c.lines >= t.policy.PageLines && slices.ContainsFunc(c.parts, part.hasOnlyATicket)
-			if unpaged && linesOfParts(c.parts).CountIn(spans[first].Word) > 0 {
+			if unpaged && linesOfParts(c.parts).CountIn(crowded.Word) > 0 {
 				s.house(c)
 			}
 		}
