@@ -50,7 +50,7 @@ func (s side) widenToDarkNodes(clusters []*cluster) {
 		}))
 	})
 	for _, c := range clusters {
-		if c.site.tier != tierPort || c.lines < s.policy.PageLines {
+		if c.site.tier != tierPort || c.lines < s.policy.PageLines || len(c.seeds) > 0 { // One that has paged is left as it is.
 			continue
 		}
 		node := s.topology.from(tierNode, c.first())
