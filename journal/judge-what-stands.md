@@ -62,6 +62,10 @@ After [a tester's finds](bugs/standing-faults-tested.md), a run of the seeds fro
 Three expectations changed, each after a review. `TestARuleTakesNoLineThatAPlaceNeedsForItsPage` now has the rule's page go on. The judge lets a firing page stay quiet for under 5% of its lines, and takes "half" to be of ten at least.
 `TestStoriesThatOnceFailedPass` replaces the judge's known issues that were fixed, and `TestCausesWhoseKnownIssuesAreElsewhereStillShow`. `TestARulesPageGoesOnThoughItsPortNeedsItsLines` replaces `TestKnownIssueARulesPageEndsWhenItsPortNeedsItsLines`, and `TestScatteredFaultsHideNoLinesOfAPortFromALabelsRule` the other known issue of rules.
 
+## The last two runs
+
+At 4e807e19, 20 of the 10,000 seeds from 2,000,000 failed. [Seven causes were then fixed](bugs/pages-follow-their-reason.md).
+
 ## What it costs
 
 Old (b84e5594) and the main step in turn, three runs each, on a machine that ran nothing else. There are 2 million lines. All changes of the first two benchmarks had the same checksum.

@@ -55,3 +55,67 @@ func TestKnownIssueTicketAfterCanAddABlindPage(t *testing.T) {
 func TestKnownIssueLostGaspsOfABriefPowerCutPageIfAllAlertsAreLate(t *testing.T) {
 	shows(t, noReason, "late 12; wait 8; power n2 3 0; wait 1; repair n2")
 }
+
+func TestKnownIssueLinesThatFailAgainUnseenInAnOutageDoNotCountWithTheirNodesNewFaults(t *testing.T) {
+	shows(t, placeUnpaged, "cut n0/p0/16-31; wait 1; outage 40 3; wait 8; repair n0/p0/16-31; wait 22; cut n0/p1/0-7; cut n0/p0/16-23")
+}
+
+func TestKnownIssueAPortWhoseTenLinesAreInSeveralTicketsPagesLate(t *testing.T) {
+	shows(t, placeUnpaged, "cut n0/p0/0; cut n0/p0/12; wait 45; cut n0/p0/16-23; wait 1; dark n0/p0")
+}
+
+func TestKnownIssueAFewLinesBesideARulesPageMayNotPageTheirPlace(t *testing.T) {
+	shows(t, ruleRemoves, "splitters; retire n0/p2/16-21; cut n0/p2/8-15; wait 45; repair n0/p2/8-15; cut n0/p2/16-23")
+}
+
+func TestKnownIssueAnUpToCoversTheFaultOfALineThatWasBlindBeforeIt(t *testing.T) {
+	shows(t, ruleUnpaged, "splitters; dark n0/p0; wait 1; spare n0/p0 12 42; wait 32; repair n0/p0; cut n0/p0/8-15")
+}
+
+func TestKnownIssueLateAlertsJustBeforeAPowerCutPassForLostGasps(t *testing.T) {
+	shows(t, delayRemoves, "cut n0/p0-2/24-27; late 2; wait 1; power n0/p2 0 0")
+}
+
+func TestKnownIssueLinesThatGoDarkAfterAPowerCutJoinABlindPageWithoutRinging(t *testing.T) {
+	shows(t, placeUnpaged, "spare n0/p1 90 6; dark n0/p0-1/16-31; power n0/p1 0 0; wait 35; dark n0/p1; wait 2")
+}
+
+func TestKnownIssueLinesLeftOfAPageRingAgainWithARulesNewLines(t *testing.T) {
+	shows(t, ringsTwice, "splitters; cut n0/p0/0-7; wait 1; cut n0/p0/10-13; repair n0/p0/0-7; wait 45; cut n0/p0/16-23")
+}
+
+func TestKnownIssueAFaultRingsAsFoundAfterwardsAndThenAsOpen(t *testing.T) {
+	shows(t, ringsTwice, "outage 12 0; wait 8; cut n1/p0-1/16-21; wait 4; late 2")
+}
+
+func TestKnownIssueASilenceOnACutLetsItsBlindNeighboursPage(t *testing.T) {
+	shows(t, silenceAdds, "cut n0/p2-3; silence n0/p2 5; dark n0/p0-1")
+}
+
+func TestKnownIssueASilenceOnOnePortCanAddAPageForAnotherBesideARule(t *testing.T) {
+	shows(t, silenceAdds, "splitters; spare n0/p0 90 42; cut n0/p0-1/8-15; wait 35; cut n0/p1/4-15")
+}
+
+func TestKnownIssueAPageRingsForThePlaceToWhichHalfOfItsLinesHaveMoved(t *testing.T) {
+	shows(t, noReason, "cut n2/p2/10-13; silence n0-3 12; wait 2; cut n2/p0/16-21; wait 10; move n2/p0/16-21")
+}
+
+func TestKnownIssueAFaultWhoseLinesHaveGoneOffRingsAgainAfterALongOutage(t *testing.T) {
+	shows(t, noReason, "cut n1/p0-1/0-7; wait 1; repair n1/p0-1/0-7; power n1/p0-1/0-7 0 3; ack; outage 20 1")
+}
+
+func TestKnownIssueLinesRepairedBetweenTwoOutagesStillCountTowardsTen(t *testing.T) {
+	shows(t, noReason, "cut n0/p2/10-13; wait 1; repair n0; outage 20 3; wait 23; outage 20 1; cut n0/p2/16-23")
+}
+
+func TestKnownIssueLiftingASilenceJustBeforeANarrowerOneRingsAnEmptyPage(t *testing.T) {
+	shows(t, silenceAdds, "cut n1/p0/24-27; cut n1/p2/4-15; wait 35; silence n0-3 60; wait 1; lift; silence n1/p2/4-15 12")
+}
+
+func TestKnownIssueAPageRingsTwiceAfterASilenceInWhichItsRuleAndSomeLinesWereRemoved(t *testing.T) {
+	shows(t, ringsTwice, "schools; cut n0/p1/24-27; cut n0/p2/16-23; wait 1; cut n0/p1/8-15; wait 1; retire n0/p2/16-23; silence n0 30; norules")
+}
+
+func TestKnownIssueBlindLinesThatTurnFaultyDoNotCountWithTheFaultsThatBeganWithThem(t *testing.T) {
+	shows(t, placeUnpaged, "dark n0/p0/0-7; cut n0/p0-1/0-7; wait 35; repair n0/p0/0-7; wait 1; cut n0/p0/0-7")
+}
