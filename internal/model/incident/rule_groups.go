@@ -147,7 +147,7 @@ func (t *Tracker) standsThrough(c *tracked, rule PageRule) int64 {
 		return t.latestOutage(c)
 	}
 	began := t.latestOutage(c.withoutLent()) // Lines that have had a rule's page do not keep the next splitter from one.
-	if began < c.Paged+young { // That is still the outage for which it rang.
+	if began < c.Paged+young {               // That is still the outage for which it rang.
 		began = c.Paged
 	}
 	return max(c.Settles, began+young-1)
