@@ -211,7 +211,9 @@ func (d *Detector) RestoreState(line int, change StateChange) {
 	if m.config.Measures == profile.Cause {
 		d.hearBetweenWindows(st.ref, change.Sample)
 	} else if m.config.OnChange {
+		before := o.Source.Newest
 		d.changeState(st, change.Sample, Sample{Freshness: stream.Stale}, result)
+		d.noteUnsavedDeath(st.ref, before)
 	}
 }
 
@@ -292,6 +294,7 @@ func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness)
 	if last.Time == 0 {
 		d.doubtForerunners(r, s)
 	}
+	d.noteFaultGoesOn(r, s)
 	o.note(s, at)
 	d.forecast.void(int(o.Line))
 	return result

@@ -64,6 +64,8 @@ type rarities struct {
 	// held is its relay's word. revived says that it was replaced until it was sent again, and has yet to get its name back.
 	held    holding
 	revived bool
+	// diedUnsaved is nil unless its link went down in a time whose polls a crash has lost: see series_lost_polls.go.
+	diedUnsaved *lostPolls
 	// deniedAt is the time before which the source's samples cannot pass the line, since a rival has found it down.
 	deniedAt int64
 	// Summed says that the series has been added up from deltas.

@@ -15,12 +15,19 @@ import (
 const mostHistories = 32
 
 func (d *Detector) noteSpell(line int, metric string, spell stream.Spell) {
+	if past := d.openHistory(line, metric); past != nil {
+		past.Add(spell)
+	}
+}
+
+// openHistory returns a metric's history, which may be new. It returns nil if there is no room.
+func (d *Detector) openHistory(line int, metric string) *stream.History {
 	name := d.lines[line]
 	all := d.histories[name]
 	at := slices.IndexFunc(all, func(h stream.History) bool { return h.Metric == metric })
 	if at < 0 {
 		if len(all) == mostHistories {
-			return
+			return nil
 		}
 		if d.histories == nil {
 			d.histories = map[string][]stream.History{}
@@ -28,7 +35,7 @@ func (d *Detector) noteSpell(line int, metric string, spell stream.Spell) {
 		at, all = len(all), append(all, stream.History{Metric: metric})
 		d.histories[name] = all
 	}
-	all[at].Add(spell)
+	return &all[at]
 }
 
 func (o *binding) spell() stream.Spell { return o.Source.Spell() }

@@ -33,6 +33,7 @@ func (d *Detector) reviewState(r ref, siblings []ref) {
 		o.editRare().revived = false
 		d.rename(int(o.Line), MetricID(r.metric), o.Source.Part)
 	}
+	d.forgetLostPolls(r)
 	replaced := len(d.heirs(r, siblings)) > 0
 	o.editRare().Rivalled = !replaced && d.rivalled(r, siblings)
 	if replaced == o.rare().Replaced {
@@ -41,9 +42,14 @@ func (d *Detector) reviewState(r ref, siblings []ref) {
 	o.editRare().Replaced = replaced
 	d.rename(int(o.Line), MetricID(r.metric), o.Source.Part)
 	if !replaced {
-		m.at(r.slot).Retired = false
+		m.reinstate(r.slot)
 		return
 	}
+	d.retireReplaced(r, siblings)
+}
+
+func (d *Detector) retireReplaced(r ref, siblings []ref) {
+	m, o := d.bound(r)
 	d.noteWorked(r, o.Source.Newest) // One that was read back has not been tested.
 	s := m.at(r.slot)
 	reach := s.Reach
@@ -51,6 +57,19 @@ func (d *Detector) reviewState(r ref, siblings []ref) {
 	s.Retired, s.Reach = true, reach // It must alert if it is sent as down again.
 	if reach >= justReached {
 		d.bequeathReach(r, siblings)
+	}
+}
+
+// reinstate is for a state that turns out not to be replaced. It has lost its verdict, so its line is blind until it has been tested again.
+func (m *metric) reinstate(slot int32) {
+	s, o := m.at(slot), &m.bindings[slot]
+	s.Retired = false
+	if !m.isDown(o.Source.Newest) {
+		return
+	}
+	s.Until = min(s.Until, s.Reader.LastTime)
+	if o.rare().Heir != "" { // It gave its fault to a sibling, and with that the knowledge that its link has worked.
+		s.Reach = reached
 	}
 }
 
@@ -150,7 +169,8 @@ func (s *series) downUntested(m *metric, o *binding) bool {
 }
 
 // heirs returns the siblings as which a state goes on.
-// The proof may be gone since this collector or its relay had it. What they found then stands, unless the two turn out to have run side by side.
+// The proof may be gone since this collector or its relay had it. What they found then stands, unless the two turn out to have run side by side,
+// or the other to be its forerunner. Where a device stamps its last change, the two have the same last word.
 func (d *Detector) heirs(r ref, siblings []ref) []ref {
 	m, o := d.bound(r)
 	var proven, possible []ref
@@ -167,7 +187,8 @@ func (d *Detector) heirs(r ref, siblings []ref) []ref {
 		switch relation := evidence.Relate(o.spell(), its.spell()); {
 		case relation == stream.Replaced:
 			proven = append(proven, other)
-		case relation != stream.Beside && (o.rare().Replaced || relaySaysSo):
+		case relation == stream.Beside, !o.rare().Replaced && !relaySaysSo:
+		case its.Source.Newest.Time > o.Source.Newest.Time || evidence.Relate(its.spell(), o.spell()) != stream.Replaced:
 			possible = append(possible, other)
 		}
 	}

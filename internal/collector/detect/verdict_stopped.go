@@ -187,8 +187,9 @@ func (m *metric) review(slot int32, siblings []ref, end int64) {
 }
 
 // leftNoFault reports whether a series that has stopped may be retired. A state that a review has withheld has not stopped, and may be down.
+// Nor has one that it took for replaced until now, and whose alert comes back with its line's next poll.
 func (s *series) leftNoFault(m *metric, o *binding) bool {
-	untestedDown := s.Reader.LastTime == 0 && o.onChange(m) && m.role == linkState && m.failure(o.Source.Newest.Value) > 0
+	untestedDown := o.onChange(m) && m.isDown(o.Source.Newest) && (s.Reader.LastTime == 0 || s.works(m))
 	withheld := o.Source.Newest.Time != 0 && (o.rare().Rivalled || untestedDown)
 	return s.HeldSince == 0 && !withheld
 }

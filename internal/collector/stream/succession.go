@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -11,6 +12,7 @@ import (
 //   - Some polled metric of the line has gone from the old value to the new.
 //   - No polled metric has had both at one time, but for a single poll as they changed.
 //   - Nor have the states: none had the new value until the old one's last word, unless the labels have only gone back to it.
+//   - The old one did not speak between the new value's first poll and the next that its own value was due.
 //
 // Only a port's own polls and those of the whole line count, if they have had both values.
 
@@ -169,6 +171,9 @@ func (e *Evidence) relateIn(name string, old, next Spell) Relation {
 	case found.overlapped:
 		return Beside
 	case slices.ContainsFunc(found.over, func(c change) bool { return c.explains(old, next) }):
+		if e.mayHaveDiedBeside(found.over, name, old, next) {
+			return Unproven
+		}
 		return Replaced
 	case slices.ContainsFunc(found.over, knowsWhole):
 		return Beside
@@ -176,6 +181,18 @@ func (e *Evidence) relateIn(name string, old, next Spell) Relation {
 		return Changing
 	}
 	return Unproven
+}
+
+// mayHaveDiedBeside reports whether the old state's link had its last word under some labels just as its polls ended, when the new ones had begun.
+// A link that dies within a poll of its backup's start does that. So may a rolling rename, but a new state with the same stamp shows one.
+func (e *Evidence) mayHaveDiedBeside(changes []change, name string, old, next Spell) bool {
+	endsPolls := func(word Spell) bool {
+		if word.Part != old.Part || word.Last == next.First || word.Rest.Get(name) != old.Rest.Get(name) {
+			return false
+		}
+		return slices.ContainsFunc(changes, func(c change) bool { return c.isUnderWayAt(word.Last) })
+	}
+	return endsPolls(old) || slices.ContainsFunc(e.Words, endsPolls)
 }
 
 // A change has one metric's turns with two values of a label. Neither list is empty.
@@ -201,6 +218,13 @@ func (c change) isOver() bool {
 	old, next := c.old[len(c.old)-1], c.next[len(c.next)-1]
 	missed := next.Last-old.Last > old.Step+old.Step/2
 	return missed && next.First < next.Last
+}
+
+// isUnderWayAt reports whether the new value had been polled by some time, and the old one may not yet have missed a poll.
+func (c change) isUnderWayAt(at int64) bool {
+	old, next := c.old[len(c.old)-1], c.next[len(c.next)-1]
+	step := cmp.Or(old.Step, next.Step)
+	return next.First < at && (step == 0 || at <= old.Last+step+step/8)
 }
 
 // explains reports whether two states' words fit a change that is over.
