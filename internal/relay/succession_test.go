@@ -261,3 +261,29 @@ func TestALineIsNotHealthyJustAfterItsRelayHasReturned(t *testing.T) {
 		}
 	})
 }
+
+// The second link's first word comes as the first one dies, but the two have long been polled side by side.
+func TestANewMemberAlertsForALinkThatDiedBesideItsBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		story := tale{jobs: []string{"a"}, links: []link{
+			{label: ",uplink=fibre", until: 36, words: map[int]int{0: 1, 36: 0}},
+			{label: ",uplink=lte", from: 20, until: forEver, words: map[int]int{36: 1}},
+		}}
+		tw, direct, member := newTwins(t, onChangeConfig, "L0"), "", ""
+		for window := range 80 {
+			tw.at(time.Second)
+			if window == 60 {
+				tw.stopMember()
+				tw.member = newJudge(onChangeConfig)
+				tw.startMember()
+			}
+			tw.at(5 * time.Second)
+			tw.write(story.rows("L0", window))
+			one, other := tw.close()
+			direct, member = direct+one, member+other
+		}
+		if !strings.HasSuffix(direct, "AAAAA") || !strings.HasSuffix(member, "AAAAA") {
+			t.Errorf("it reads\n%s directly, and\n%s by the relay", direct, member)
+		}
+	})
+}

@@ -209,7 +209,14 @@ func (d *Detector) mayBeReplaced(r, sibling ref) bool {
 	its := &m.bindings[sibling.slot]
 	began, ended := its.earliest(), o.Source.Newest.Time
 	follows := began >= ended || began >= ended-lastWord && began > o.earliest()+lastWord
-	return sibling != r && its.Source.Part == o.Source.Part && follows && d.pollsOnlySibling(r, its) && d.contradicts(r, sibling)
+	if sibling == r || its.Source.Part != o.Source.Part || !follows {
+		return false
+	}
+	if !d.pollsOnlySibling(r, its) || !d.contradicts(r, sibling) {
+		return false
+	}
+	// A collector that was there takes them for two links if their words and their polls have both overlapped.
+	return began > ended || d.evidence(r).Relate(o.spell(), its.spell()) != stream.Beside
 }
 
 // isBeingReplaced reports whether a sibling contradicts a state, and the next polls may show that it replaces it.
