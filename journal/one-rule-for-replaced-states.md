@@ -45,7 +45,7 @@ The year of churn passed with 10,000 lines. With 100,000 it was stopped after da
 ## What is left
 
 A backup whose counters and first state both begin as the first link dies has the samples of a replaced modem, and is taken for one.
-So is a second link that begins one poll before the first dies, or that has had the counters before and gets them back.
+So is a second link that has had the counters before and gets them back. One that begins a poll before the first dies [no longer is](bugs/dead-links-taken-for-replaced.md).
 A rename whose polls overlap by two or more proves nothing, so a fault that ends after it leaves its line blind or alerting until it is accepted.
 A line is still blind, and does not alert, if its second link's first word comes after the first has died. That is about 30% of the tester's lines with two links, since a rename with an overlap looks the same.
 

@@ -262,28 +262,52 @@ func TestALineIsNotHealthyJustAfterItsRelayHasReturned(t *testing.T) {
 	})
 }
 
-// The second link's first word comes as the first one dies, but the two have long been polled side by side.
+// joinAfterAFailover has a new member join long after a line's first link died, in window 36. The two links were polled side by side before.
+func joinAfterAFailover(t *testing.T, backupSpeaks int) (tw *twins, direct, member string) {
+	story := tale{jobs: []string{"a"}, links: []link{
+		{label: ",uplink=fibre", until: 36, words: map[int]int{0: 1, 36: 0}},
+		{label: ",uplink=lte", from: 20, until: forEver, words: map[int]int{backupSpeaks: 1}},
+	}}
+	tw = newTwins(t, onChangeConfig, "L0")
+	for window := range 80 {
+		tw.at(time.Second)
+		if window == 60 {
+			tw.stopMember()
+			tw.member = newJudge(onChangeConfig)
+			tw.startMember()
+		}
+		tw.at(5 * time.Second)
+		tw.write(story.rows("L0", window))
+		one, other := tw.close()
+		direct, member = direct+one, member+other
+	}
+	return tw, direct, member
+}
+
 func TestANewMemberAlertsForALinkThatDiedBesideItsBackup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		story := tale{jobs: []string{"a"}, links: []link{
-			{label: ",uplink=fibre", until: 36, words: map[int]int{0: 1, 36: 0}},
-			{label: ",uplink=lte", from: 20, until: forEver, words: map[int]int{36: 1}},
-		}}
-		tw, direct, member := newTwins(t, onChangeConfig, "L0"), "", ""
-		for window := range 80 {
-			tw.at(time.Second)
-			if window == 60 {
-				tw.stopMember()
-				tw.member = newJudge(onChangeConfig)
-				tw.startMember()
-			}
-			tw.at(5 * time.Second)
-			tw.write(story.rows("L0", window))
-			one, other := tw.close()
-			direct, member = direct+one, member+other
-		}
+		_, direct, member := joinAfterAFailover(t, 36)
 		if !strings.HasSuffix(direct, "AAAAA") || !strings.HasSuffix(member, "AAAAA") {
 			t.Errorf("it reads\n%s directly, and\n%s by the relay", direct, member)
 		}
+	})
+}
+
+// A change of collectors waits while a newcomer lacks a series of the old members' on over a tenth of its lines.
+func TestKnownIssueANewMemberLacksAStateThatMayHaveBeenReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tw, _, _ := joinAfterAFailover(t, 40)
+		states := func(j *judge) (names []string) {
+			for _, s := range j.Survey(0) {
+				if strings.HasPrefix(s.Name, "link_up") {
+					names = append(names, s.Name)
+				}
+			}
+			return names
+		}
+		tw.stopMember()
+		old, joined := states(tw.direct), states(tw.member)
+		knownbug.Shows(t, len(joined) < len(old), "an old member has %q, and a new one %q", old, joined)
+		tw.startMember()
 	})
 }

@@ -25,7 +25,7 @@ Of the tester's 400 random lines behind a relay, 2 to 4 with a dead link read he
 `TestAPortsOwnPollsShowThatItsStateIsReplaced`, `TestOldPollsFromBeforeAnUpgradeProveARenameOnceTheyLeaveNoGap` and `TestAPauseDoesNotMakeAnOverlapPassForOnePoll` guard them. No format changed, and the window's path was not timed again.
 Of the tester's 400 random lines with several ports, 13 repaired ones were not healthy before, and none after. In an upgrade from 0.7.0 behind a relay it was up to 19, and none. No dead link read healthy on the new builds. The upgrade was not run again with Kafka.
 
-Three things are left:
+Three things were left, of which [the last two have since been fixed](dead-links-taken-for-replaced.md):
 
 - `w3f-rename-undone-after-upgrade-alerts` is a known issue, and 0.7.0 does not have it. With no old polls, a state that spoke before the upgrade and speaks again as the polls come to it looks just like a backup's. To call it a successor would hide a dead link.
 - In the crash's case the wrong finding lasted one window, but the line stayed healthy after it had fallen. Why was not traced.
