@@ -33,7 +33,13 @@ No format changed. A line is now blind until it is accepted in two more cases, w
 - Its modem died since the last save, and a new one is there when the crashed collector returns.
 - Its state changed in the one poll in which its job was renamed, and is sent under the new name only later, with another stamp.
 
-COSTS
+These are milliseconds, in three alternate runs on a machine that ran nothing else.
+
+| benchmark | before | after |
+| --- | --- | --- |
+| `TwoLinks` | 138, 135, 145 | 124, 128, 128 |
+| `Window` | 4.9, 4.3, 4.8 | 5.3, 4.6, 4.5 |
+| A relay's `Take` | 1.14, 0.88, 0.99 | 0.95, 0.84, 0.88 |
 
 ## What was tried
 
