@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/principal"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestAnOvertakenEditNamesItsFirstPosition(t *testing.T) {
@@ -33,6 +34,34 @@ func TestAnOvertakenEditNamesItsFirstPosition(t *testing.T) {
 	defer mu.Unlock()
 	if err != nil || positions[0] == positions[1] || !reflect.DeepEqual(firsts, []string{"", positions[0], positions[0]}) {
 		t.Errorf("got %v, after tries at %q that named %q", err, positions, firsts)
+	}
+}
+
+func TestAChangeCountsAsSentWhenItsContextBegan(t *testing.T) {
+	t.Parallel()
+	var mu sync.Mutex
+	var positions []string
+	c := intercepted(t, 1, func(c *apitest.Cluster, r *http.Request) (int, string) {
+		mu.Lock()
+		defer mu.Unlock()
+		if r.Method == http.MethodPatch {
+			positions = append(positions, r.Header.Get(client.PositionHeader))
+		}
+		return 0, ""
+	})
+	editor, edit := c.Client(principal.Editor), client.InventoryEdit{Put: []client.LinePut{{Line: "line-1"}}}
+	began := must.Get(editor.Begin(t.Context()))
+	must.Get(editor.EditInventory(t.Context(), edit))
+	c.Decide(nil, nil)
+	mu.Lock()
+	first := positions[0]
+	positions = nil
+	mu.Unlock()
+	must.Get(editor.EditInventory(began, edit))
+	mu.Lock()
+	defer mu.Unlock()
+	if positions[0] != first {
+		t.Errorf("it began at %s, and was first sent at %s", first, positions[0])
 	}
 }
 

@@ -29,6 +29,15 @@ type Position struct {
 // mostOvertakes is how often a change goes behind other operators' before it gives up.
 const mostOvertakes = 50
 
+type beganKey struct{}
+
+// Begin returns a context in which a change counts as sent now, however much later it is. Use it before a dry run of a
+// list of lines, so that the list itself undoes no edit that comes meanwhile.
+func (c *Client) Begin(ctx context.Context) (context.Context, error) {
+	present, err := get[Position](ctx, c, "/v1/position")
+	return context.WithValue(ctx, beganKey{}, present.Position), err
+}
+
 // change sends a change with the present position, so that it can do no harm
 // if it is held up and arrives after a newer one.
 func (c *Client) change(ctx context.Context, r request) ([]byte, error) {
@@ -38,6 +47,9 @@ func (c *Client) change(ctx context.Context, r request) ([]byte, error) {
 			return nil, err
 		}
 		r.position = present.Position
+		if began, _ := ctx.Value(beganKey{}).(string); began != "" && overtakes == 1 {
+			r.position = began
+		}
 		body, err := c.write(ctx, r)
 		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != http.StatusPreconditionFailed || overtakes == mostOvertakes {
 			return body, err

@@ -77,6 +77,10 @@ func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request cl
 // enrol makes the folders of a change's new collectors before it sends the change.
 // If the answer were lost, a repeat would find them enrolled, and could not tell them from the old.
 func enrol(ctx context.Context, home *folder.Operator, cluster *client.Client, request client.ChangeRequest) (client.ChangePlan, error) {
+	ctx, err := cluster.Begin(ctx)
+	if err != nil {
+		return client.ChangePlan{}, err
+	}
 	trial := request
 	trial.DryRun, trial.ListLines = true, false
 	expected, err := cluster.Change(ctx, trial)
