@@ -18,6 +18,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/principal"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -217,6 +218,19 @@ func TestASessionGoesOnIfARefreshSaysNothingOfItsHolder(t *testing.T) {
 	})
 	r.Stall(5 * time.Minute)
 	must.Do(r.use(0, token))
+}
+
+// This provider leaves empty claims out, and never repeats the name. The grant does not note that, so its answer looks like that of the test above.
+func TestKnownIssueASessionOutlastsItsLastGroupIfARefreshHasNoNameEither(t *testing.T) {
+	r, holder := newRig(t, ownCA), bo(nil)
+	holder.info = claims{"groups": holder.signed["groups"]}
+	token := must.Get(r.signIn(holder)).Token
+	r.standIn(mockoidc.TokenEndpoint, func(w http.ResponseWriter, request *http.Request, next http.Handler) {
+		delete(holder.info, "groups")
+		relay(w, request, next, func(answer claims) { delete(answer, "id_token") })
+	})
+	r.Stall(5 * time.Minute)
+	knownbug.Shows(t, r.use(0, token) == nil, "the session goes on")
 }
 
 // afterOneRotation has a provider replace a session's refresh token, and deliver that answer in some way. It returns the outcome of the next check.
