@@ -3,6 +3,7 @@ package incidents_test
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -118,5 +120,19 @@ func TestAnAcceptedPortThatDiesWhileItLearnsItsNewLevelKeepsItsPage(t *testing.T
 		d.accept()
 		d.play(25, nil, port)
 		d.expect("after it is accepted as dead", "")
+	})
+}
+
+// Their alerts after HeardBy look like a new fault, which an acceptance must not end.
+func TestKnownIssueAnAcceptedDeadPortKeepsItsPageIfItsCollectorsHearLate(t *testing.T) {
+	withDeadPort(t, func(d *deadPort) {
+		d.accept()
+		d.play(4, port, nil)
+		d.play(60, nil, port)
+		live := slices.ContainsFunc(must.Get(d.Current(time.Time{})), func(i incident.Incident) bool { return i.State.Live() })
+		knownbug.Shows(d.t, live, "its page is open after 60 blind windows")
+		d.Must(d.t, &state.Accept{Lines: port, HeardBy: d.Head().Last + 3, Mark: state.Mark{AtMS: time.Now().UnixMilli()}})
+		d.play(25, nil, port)
+		d.expect("after a second acceptance", "")
 	})
 }

@@ -177,3 +177,24 @@ func TestAStillPortThatComesBackWorseAfterHoursIsFound(t *testing.T) {
 		t.Errorf("a loss of 1.2 dB is found in %d of 20 polls", found)
 	}
 }
+
+func TestKnownIssueLinesThatReturnBeforeTheWeakerOnesHideAPortsStep(t *testing.T) {
+	foundAfter := func(early int) int {
+		p := newPort()
+		p.poll(400, 0)
+		p.window += 180
+		id, _ := p.detector.Metric(p.metric)
+		for range 3 {
+			p.window++
+			for line := 16 - early; line < 16; line++ {
+				p.detector.Observe(line, id, time.Unix(10*p.window, 0), p.level(line, 0.1*p.random.NormFloat64()))
+			}
+			p.detector.Close(p.window)
+		}
+		return p.only(10, 0).poll(30, -1.2)
+	}
+	if foundAfter(0) == 0 {
+		t.Fatal("the step is not found even if all lines return together")
+	}
+	knownbug.Shows(t, foundAfter(6) == 0, "ten lines of 16 are 1.2 dB weaker, and that is not found")
+}
