@@ -22,7 +22,7 @@ On the scoreboard's seed 52803, the signals' rows at those polls have 1.05 false
 
 **Cost.** A line that is still far down after its repair alerts for longer. A second sweep repaired 400 faults, on lines with nightly dips of up to 6 dB and earlier drifts of up to 3.5.
 Alerts after the repair rose from 283 hours to 352, and blindness from 110 to 132. Nearly all of the new alerts were on lines that had drifted by 3.5 dB, and two thirds on two that had done so within a day or two of their fault. Such a line needs an `accept`.
-A healthy signal's first deep dip, if it alerts, now does so until it is half back. No format changed. The new code runs only in windows that alert.
+A healthy signal's first deep dip, if it alerts, now does so until it is half back. No format changed. The new code runs only in windows that alert. In three alternate runs, `BenchmarkWindow` took 3.9, 4.8 and 5.5 ms before, and 4.7, 5.1 and 5.4 after, which is within its noise.
 
 ## What failed
 
