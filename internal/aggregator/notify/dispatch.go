@@ -41,12 +41,14 @@ type dispatch struct {
 	asked    map[loan]time.Time // the latest Path.Asked
 	// turnedAway says, of each alert that it has posted, whether no attempt can have arrived.
 	turnedAway map[labels]bool
+	// missed has since when each recent run has had no report, or zero while it has one.
+	missed map[string]time.Time
 }
 
 // connect starts a receiver for each target, which runs until ctx ends.
 func (n *Notifier) connect(ctx context.Context, confirm func(context.Context) error) *dispatch {
 	d := &dispatch{Notifier: n, confirm: confirm, reported: make(chan struct{}, 1), borrowed: map[loan]*receiver{}, asked: map[loan]time.Time{}}
-	d.began, d.turnedAway = time.Now(), map[labels]bool{}
+	d.began, d.turnedAway, d.missed = time.Now(), map[labels]bool{}, map[string]time.Time{}
 	for _, target := range n.Targets {
 		d.own = append(d.own, d.start(ctx, n.direct(target)))
 	}
@@ -92,15 +94,42 @@ func (d *dispatch) reports() (reports []report) {
 type contact struct {
 	reports    []report // of those that can be reached
 	connecting bool     // the leader is new, and others may be about to answer
+	recent     []string // the runs that have answered lately, while a path is missing: a peer's may be about to stand in
 	turnedAway map[labels]bool
+}
+
+// mayAnswer reports whether any of some runs can be reached, or is still waited for.
+func (c *contact) mayAnswer(runs []string) bool {
+	return c.connecting || witnessed(runs, c.reports) || slices.ContainsFunc(runs, func(run string) bool { return slices.Contains(c.recent, run) })
 }
 
 func (d *dispatch) contact() contact {
 	reports := d.reports()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	awaited := len(reports) < max(len(d.own), len(d.borrowed))
-	return contact{reports, awaited && time.Since(d.began) < resend, maps.Clone(d.turnedAway)}
+	d.noteMissedLocked(reports)
+	c := contact{reports: reports, turnedAway: maps.Clone(d.turnedAway)}
+	if len(reports) < max(len(d.own), len(d.borrowed)) {
+		c.connecting, c.recent = time.Since(d.began) < resend, slices.Collect(maps.Keys(d.missed))
+	}
+	return c
+}
+
+// loanTime is enough for a peer's path to be chosen, and to give its first report.
+const loanTime = 5 * time.Second
+
+// noteMissedLocked forgets each run once it has had no report for loanTime.
+func (d *dispatch) noteMissedLocked(reports []report) {
+	for run, since := range d.missed {
+		if since.IsZero() {
+			d.missed[run] = time.Now()
+		} else if time.Since(since) >= loanTime {
+			delete(d.missed, run)
+		}
+	}
+	for _, r := range reports {
+		d.missed[r.run] = time.Time{}
+	}
 }
 
 // cannotHaveArrived reports whether a post found no connection, or was refused whole. A 502 or 503 alone proves nothing:

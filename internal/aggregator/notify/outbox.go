@@ -115,7 +115,7 @@ func (p *planner) witness(s *standing, n state.Notice, l labels) state.Notice {
 			n.Witnesses = withWitness(n.Witnesses, r.run)
 		}
 	}
-	if n.State == state.NoticeEnding && len(n.Witnesses) > 0 && len(p.reports) > 0 && !p.connecting && !witnessed(n.Witnesses, p.reports) {
+	if n.State == state.NoticeEnding && len(n.Witnesses) > 0 && len(p.reports) > 0 && !p.mayAnswer(n.Witnesses) {
 		n.Witnesses, n.Orphaned = nil, true // It is to fire again. One that returns may have ended it already, and could not end it twice.
 	}
 	return n

@@ -70,6 +70,52 @@ func TestAPageGoesOutIfAnyAggregatorCanSendIt(t *testing.T) {
 	}
 }
 
+// severed is a leader's way to some managers, of which one can be cut off from it alone.
+type severed struct {
+	network
+	host  string
+	cut   *atomic.Bool
+	hangs bool
+}
+
+func (s severed) RoundTrip(r *http.Request) (*http.Response, error) {
+	switch {
+	case r.URL.Host != s.host || !s.cut.Load():
+		return s.network.RoundTrip(r)
+	case s.hangs:
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+}
+
+// The slower manager is no witness of so short a page.
+func TestALeaderThatMustTurnToAPeerForAPagesOnlyWitnessRingsNothingAgain(t *testing.T) {
+	for _, hangs := range []bool{false, true} {
+		for wait := time.Second; wait < time.Minute; wait += 6500 * time.Millisecond {
+			withSite(t, []string{"a", "b"}, func(t *testing.T, c *site) {
+				c.stop()
+				peer, _ := newNotifier(t, c.Cluster, "a", "b")
+				peer.Transport = c.managers
+				path := severed{c.managers, "a", new(atomic.Bool), hangs}
+				c.notifier.Transport, c.notifier.Peers = path, peers{2: peer}
+				c.managers["b"].with(func() { c.managers["b"].delay = 100 * time.Millisecond })
+				c.failOver()
+				c.Play(3)
+				c.Play(1, port...)
+				time.Sleep(2 * time.Second)
+				c.Must(t, acknowledgement(1))
+				time.AfterFunc(wait, func() { path.cut.Store(true) })
+				c.Play(15, port...)
+				for _, m := range c.managers {
+					m.expect(t, nil, critical)
+					m.expectOpen(t, warning)
+				}
+			})
+		}
+	}
+}
+
 // stalled are peers that hold the next request after stall is set, until resumed is closed.
 type stalled struct {
 	peers
