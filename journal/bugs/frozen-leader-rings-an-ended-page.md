@@ -10,6 +10,8 @@ Found by looping `TestRealAlertmanagersThroughFailoversAndAnOutage`, 10 to 20 co
 
 **Tests.** `TestALeaderThatFreezesWhileItConfirmsItsLeadRingsNoEndedPage` and `TestARequestWhoseTimeRanOutInAFreezeIsNotWritten` fail without it. `TestALeaderWhoseEveryConfirmationIsSlowStillPages` is why it asks only once more.
 
+With the fix, the real test passed 84 of 84 runs, 14 at a time on three cores. With 30 copies of `TestRealTargets` beside those it failed 8 times: the clusters then really stopped publishing, or answering.
+
 **Cost.** One more round trip after a confirmation of 10 s.
 
 **What is left.** Alertmanager cannot refuse a deposed leader. So a post can still be up to 10 s old, as on a slow path, and a freeze can still fall between the look at the clock and the write.
