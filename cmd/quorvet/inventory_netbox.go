@@ -37,7 +37,7 @@ func (c netboxCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if c.Every != 0 && (c.Every < time.Second || c.Edit.AcceptRisks) {
 		return errors.New("--every must be at least 1s, and cannot accept risks that nobody has seen")
 	}
-	sync := netbox.Sync{URL: c.URL, Token: strings.TrimSpace(os.Getenv("NETBOX_TOKEN")), Columns: c.Column, Source: c.Source}
+	sync := netbox.Sync{URL: c.URL, Token: strings.TrimSpace(os.Getenv("NETBOX_TOKEN")), Columns: c.Column, Source: c.Source, AcceptRisks: c.Edit.AcceptRisks}
 	cluster, err := c.Cluster.connect(principal.Editor, logger)
 	if err == nil && c.NetboxTokenFile != "" {
 		sync.Token, err = folder.ReadToken(c.NetboxTokenFile)

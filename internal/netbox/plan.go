@@ -1,10 +1,12 @@
 package netbox
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/facts"
@@ -22,7 +24,7 @@ type Plan struct {
 	Unchanged int
 	// Skipped says why some objects cannot be lines. Their lines are left as they are, so that one slip holds up no other line's address.
 	Skipped []error
-	// Kept says which lines are not retired or renamed yet, since that would end their incidents, or another line has the name.
+	// Kept says which lines are not added, retired or renamed yet, since that would end their incidents, or another line has the name.
 	Kept []string
 	// Risk is set if it retires so many lines that somebody must look first.
 	Risk error
@@ -30,8 +32,7 @@ type Plan struct {
 
 // Plan reads the whole list, and compares it with the inventory. If any request fails, there is no plan.
 //
-// A line is the object of its name, so a device can be replaced. If there is none, or that has a line of its own under
-// another name, it is the object that it was synced from.
+// A line is the object of its name, or else the object that it was synced from. If both are listed, award chooses.
 func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error]) (Plan, error) {
 	listed, err := s.read(ctx)
 	if err != nil {
@@ -39,12 +40,14 @@ func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error])
 	}
 	var plan Plan
 	var unlisted, contested []client.Line
+	var names []string
 	renamed := map[*entry]bool{}
 	own := 0
 	for line, err := range inventory {
 		if err != nil {
 			return Plan{}, err
 		}
+		names = append(names, line.Line)
 		named, source := listed.byName[line.Line], line.Labels[SourceLabel]
 		if source == s.Source {
 			own++
@@ -67,11 +70,7 @@ func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error])
 	}
 	passedOn := listed.award(contested, renamed)
 	unlisted = append(unlisted, passedOn...)
-	for _, e := range listed.entries {
-		if e.err == nil && !e.found { // The cluster would refuse the whole edit.
-			e.err = topology.CheckNewLine(e.row.Line)
-		}
-	}
+	s.checkNewNames(listed, names)
 	faulty, err := s.faultyLines()
 	if err != nil {
 		return Plan{}, err
@@ -83,6 +82,8 @@ func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error])
 		switch {
 		case e.err != nil:
 			plan.Skipped = append(plan.Skipped, fmt.Errorf("NetBox's object %d (line %.200q): %w", e.id, e.row.Line, e.err))
+		case e.awaitsName && !e.found:
+			plan.Kept = append(plan.Kept, fmt.Sprintf("NetBox's object %d becomes the line %q in a pass after that name is free", e.id, e.row.Line))
 		case e.agrees:
 			plan.Unchanged++
 		default:
@@ -98,34 +99,18 @@ func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error])
 	return plan, nil
 }
 
-// award gives each of some lines to the other object that now has its name, if that has its address, fits it better, or has no line of its own.
-// Its former object is then left with none, so a shift of NetBox's ids changes no line. It returns the lines that stay with their objects.
-func (l listing) award(contested []client.Line, renamed map[*entry]bool) (staying []client.Line) {
-	claimed := map[*entry]client.Line{}
-	for _, line := range contested {
-		claimed[l.byName[line.Line]] = line
-	}
-	for _, line := range contested {
-		named := l.byName[line.Line]
-		hasItsAddress := named.row.Address != nil && line.Address != "" && named.row.Address.String() == line.Address
-		former := l.objectOf(line)
-		fitsBetter := former != nil && differences(named.row, line) < differences(former.row, line)
-		if renamed[named] && !hasItsAddress && !fitsBetter {
+// checkNewNames skips each object for whose name the cluster, which has lines of some names, would refuse the whole edit.
+func (s Sync) checkNewNames(listed listing, names []string) {
+	present := sync.OnceValue(func() topology.LineNames { return topology.NewLineNames(names) }) // Most passes add no line.
+	for _, e := range listed.entries {
+		if e.err != nil || e.found || e.awaitsName {
 			continue
 		}
-		for line, open := claimed[named]; open; line, open = claimed[named] {
-			named.match(line)
-			delete(claimed, named)
-			named = l.objectOf(line)
-			delete(renamed, named)
+		e.err = cmp.Or(topology.CheckNewLine(e.row.Line), present().CheckSpelling(e.row.Line))
+		if twin, found := present().NumberTwin(e.row.Line); found && !s.AcceptRisks {
+			e.err = fmt.Errorf("the name is the line %q without its first zeros or plus sign, as a spreadsheet saves numbers: if it is right, sync once with --accept-risks", twin)
 		}
 	}
-	for _, line := range contested {
-		if named := l.byName[line.Line]; !named.found {
-			named.awaitsName, staying = true, append(staying, line)
-		}
-	}
-	return staying
 }
 
 func (s Sync) faultyLines() (map[string]bool, error) {

@@ -29,6 +29,8 @@ type Sync struct {
 	Columns map[string]string
 	// Source is its lines' SourceLabel.
 	Source string
+	// AcceptRisks says that the edit will accept them.
+	AcceptRisks bool
 	// Faulty, unless it is nil, yields the lines that a pass must not retire. Each pass reads it anew, after all else.
 	Faulty iter.Seq2[client.Line, error]
 }
@@ -41,7 +43,7 @@ type entry struct {
 	err error
 	// found says that its line is in the inventory, and agrees that it needs no put.
 	found, agrees bool
-	// awaitsName says that it has been renamed, and another of the sync's lines still has that name.
+	// awaitsName says that the line of its name stays with another object for now.
 	awaitsName bool
 }
 

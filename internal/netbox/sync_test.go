@@ -224,3 +224,21 @@ func TestWhatASpreadsheetLeftInNetBoxHoldsUpNothingElse(t *testing.T) {
 		t.Errorf("got %+v", plan)
 	}
 }
+
+func TestANameThatIsSpeltAnewHoldsUpNothingElse(t *testing.T) {
+	t.Parallel()
+	for was, now := range map[string]string{"cpe.example.": "cpe.example", "cpe": "cpe.", "caf\u00e9": "cafe\u0301", "0301234": "301234"} {
+		s := newStandIn(t, 3)
+		s.devices[0]["name"] = was
+		lines := s.synced(t)
+		s.devices[0]["name"], s.devices[2] = now, device(4, "new", nil)
+		plan := must.Get(s.plan(t, lines))
+		if len(plan.Skipped) != 1 || len(plan.Put) != 1 || plan.Put[0].Line != "new" || !slices.Equal(plan.Retire, []string{"L3"}) {
+			t.Errorf("after %+q became %+q, the plan is %+v", was, now, plan)
+		}
+		s.sync.AcceptRisks = true
+		if plan := must.Get(s.plan(t, lines)); slices.Contains(plan.Retire, was) != (now == "301234") {
+			t.Errorf("with the risks of %+q accepted, the plan is %+v", now, plan)
+		}
+	}
+}

@@ -35,6 +35,8 @@ type patch struct {
 	keys    state.LineKeys
 	// inSteps says that it is to be built beside the live table, where its risks to addresses then show.
 	inSteps bool
+	// renames says that some new line has copied the facts of one that it replaces.
+	renames bool
 }
 
 func newPatch(request client.InventoryEdit, rows iter.Seq2[putRow, error]) *patch {
@@ -110,6 +112,14 @@ func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows P
 	case len(result.Risks) > 0 && !request.AcceptRisks:
 		return result, state.Refusal(strings.Join(result.Risks, "; "))
 	}
+	if p.renames && head.LargeEdit != nil { // The new line would lack what that gives the old one.
+		return client.InventoryResult{}, cmp.Or(o.awaitRelease(ctx, func(h *state.Head) bool { return h.LargeEdit != nil }), errHeld)
+	}
+	if !p.inSteps { // One in steps is checked as it begins.
+		if err := o.spareNewerLeases(ctx, o.store.Head(), lines); err != nil {
+			return client.InventoryResult{}, err
+		}
+	}
 	describePatch(ctx, result)
 	lines.why.By = mark.By
 	keys, revision := p.keys, head.NextRevision()
@@ -183,7 +193,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		if known {
 			doubtful = p.newer.Trim(&row)
 		} else if renames {
-			row = inherit(row, head, old)
+			row, p.renames = inherit(row, head, old), true
 		}
 		stated := row.Address
 		named := aspectsOf(row)

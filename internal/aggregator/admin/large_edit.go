@@ -134,6 +134,9 @@ func (e *largeEdit) build(ctx context.Context, begun *state.Head, wanted intent,
 	planned := wanted.lines
 	trim, err := e.orderAtStart(ctx, begun, wanted, claims)
 	if err == nil {
+		err = e.spareNewerLeases(ctx, begun, planned)
+	}
+	if err == nil {
 		err = e.sendAll(ctx, claims.Steps(e.id))
 	}
 	if err != nil {

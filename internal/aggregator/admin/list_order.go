@@ -29,6 +29,9 @@ func (o *Planner) commitChange(ctx context.Context, head *state.Head, wanted int
 	case wanted.lines.inSteps() || crowded || named && wanted.move != nil: // A move must overtake older ones, which one command with keys cannot do.
 		_, err = o.commitInSteps(ctx, head, wanted, keys.Finish(true).Sorted(), func(*state.Head) error { return nil }) // Its risks are known already.
 	case named:
+		if err = o.spareNewerLeases(ctx, o.store.Head(), wanted.lines); err != nil {
+			return err
+		}
 		if _, err = o.commit(state.WithEdited(ctx, keys.Finish(false)), head, wanted); err == nil {
 			err = o.overtakeOlder(ctx)
 		}

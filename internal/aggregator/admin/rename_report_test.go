@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -39,4 +40,17 @@ func TestRenamingALineChangesNoReportOfThePast(t *testing.T) {
 			t.Fatalf("after %s, %d ms were silenced, and not %d", rename, got, want)
 		}
 	}
+}
+
+// A line that comes back keeps its baselines, whoever has its name now.
+func TestKnownIssueALineThatIsRenamedToARetiredNameCountsAsThatLinesReturn(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, 14, 7)
+	rename := func(old, name string) client.InventoryResult {
+		put := client.LinePut{Line: name, Labels: map[string]string{facts.FormerNameLabel: old}}
+		return must.Get(d.Patch(t.Context(), client.InventoryEdit{Put: []client.LinePut{put}, Retire: []string{old}}, state.Mark{}))
+	}
+	rename("line-0", "spare")
+	returned := rename("line-1", "line-0").Returned
+	knownbug.Shows(t, returned.Count > 0, "another device is given the baselines of %v", returned.First)
 }

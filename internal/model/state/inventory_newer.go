@@ -19,6 +19,8 @@ import (
 
 // Newer is what the edits that a repeat must go before have set. The zero value has none.
 type Newer struct {
+	// Commands counts all operators' commands since the first try.
+	Commands int
 	// keys has those of their lines and parts, ascending. A line has one for each edit.
 	keys  []uint64
 	large []largeNewer
@@ -51,7 +53,9 @@ func (s *Store) NewerThanFirstTry(ctx context.Context) (Newer, error) {
 				return Newer{}, cmp.Or(err, error(ErrFirstTryTooOld))
 			}
 		}
-		return editsAfter(r, from, from+1)
+		newer, err := editsAfter(r, from, from+1)
+		newer.Commands = int(max(from, s.Position().Command) - from)
+		return newer, err
 	})
 }
 
@@ -167,6 +171,17 @@ func (n Newer) set(line, part string) (surely, perhaps bool) {
 func (n Newer) CameOrWent(line string) bool {
 	claim, _ := n.claim(line)
 	return claim.Firm == AllAspects
+}
+
+// SetAddress reports whether a newer edit has set a line's address.
+func (n Newer) SetAddress(line string) bool {
+	claim, _ := n.claim(line)
+	return claim.Sets&AddressAspect != 0
+}
+
+// SetAnyAddress reports whether that holds for some line.
+func (n Newer) SetAnyAddress() bool {
+	return slices.ContainsFunc(n.keys, func(key uint64) bool { return claimIn(byte(key)).Sets&AddressAspect != 0 })
 }
 
 // Listed takes a line that is present now, and reports whether a newer edit would have brought it back after a retirement.

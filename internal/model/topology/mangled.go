@@ -38,15 +38,19 @@ func CheckNewLine(name string) error {
 
 // NumberTwin returns an active line whose name a spreadsheet would save as a new name, by dropping zeros or a plus sign at its start.
 func (v *Inventory) NumberTwin(name string) (string, bool) {
+	return v.firstActive(numberTwins(name)...)
+}
+
+func numberTwins(name string) []string {
 	const mostDigits = 15 // A longer number is rounded.
 	if strings.Trim(name, "0123456789") != "" || strings.HasPrefix(name, "0") {
-		return "", false
+		return nil
 	}
 	twins := []string{"+" + name}
 	for padded := "0" + name; len(padded) <= mostDigits; padded = "0" + padded {
 		twins = append(twins, padded)
 	}
-	return v.firstActive(twins...)
+	return twins
 }
 
 func (v *Inventory) firstActive(names ...string) (string, bool) {
