@@ -119,3 +119,11 @@ func TestKnownIssueAPageRingsTwiceAfterASilenceInWhichItsRuleAndSomeLinesWereRem
 func TestKnownIssueBlindLinesThatTurnFaultyDoNotCountWithTheFaultsThatBeganWithThem(t *testing.T) {
 	shows(t, placeUnpaged, "dark n0/p0/0-7; cut n0/p0-1/0-7; wait 35; repair n0/p0/0-7; wait 1; cut n0/p0/0-7")
 }
+
+func TestKnownIssueANewFaultWaitsForTheMinuteAfterItsPortsSilence(t *testing.T) {
+	shows(t, ruleUnpaged, "hold 6; splitters; cut n0/p0/10-13; cut n0/p0/16-31; wait 1; silence n0/p0/16-31 12; wait 8; cut n0/p2/12; cut n0/p0/0-7")
+}
+
+func TestKnownIssueARulesLinesMayNotMakeTenWithTwoBlindOnesOfTheirPort(t *testing.T) {
+	shows(t, ruleRemoves, "splitters; cut n0/p1/0-7; wait 35; dark n0/p0-1/31; cut n0/p0-2/24-27; wait 1; ack; dark n0/p1/12")
+}
