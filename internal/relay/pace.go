@@ -43,13 +43,16 @@ type pace struct {
 	heardInRun bool
 }
 
+func (s *series) isRevivedBy(e *relayed.Entry) bool {
+	return s.replaced && e.At > s.values[s.newest()].at
+}
+
 // take gives the series a sample that arrived at some Unix time.
 func (s *series) take(e *relayed.Entry, arrived time.Duration) {
 	before := s.step
 	s.heard = secondOf(arrived)
-	if s.replaced && e.At > s.values[s.newest()].at {
+	if s.isRevivedBy(e) {
 		s.revive(s.heard)
-		s.beginAnew()
 	}
 	s.begin(e.At)
 	if !s.note(e, arrived) {

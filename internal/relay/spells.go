@@ -36,7 +36,17 @@ func (s *series) after(dropped *series) *series {
 }
 
 // beginAnew is for a replaced state that is sent again. Its earlier words were of another turn, and so ran beside nothing.
-func (s *series) beginAnew() {
+func (h *shelf) beginAnew(s *series) {
+	var others []identities.Spell
+	for _, other := range s.line.series {
+		isCurrent := other.Metric == s.Metric && !other.replaced && other.count > 0
+		if isCurrent && h.identity(other).Part == h.identity(s).Part {
+			others = append(others, h.whole(other))
+		}
+	}
+	if identities.ShowsTwoLinks(h.whole(s), others) {
+		return
+	}
 	s.line.earlier = slices.DeleteFunc(s.line.earlier, func(one spell) bool { return one.of == s })
 	s.since = 0
 }

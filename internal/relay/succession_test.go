@@ -268,7 +268,12 @@ func joinAfterAFailover(t *testing.T, backupSpeaks int) (tw *twins, direct, memb
 		{label: ",uplink=fibre", until: 36, words: map[int]int{0: 1, 36: 0}},
 		{label: ",uplink=lte", from: 20, until: forEver, words: map[int]int{backupSpeaks: 1}},
 	}}
-	tw = newTwins(t, onChangeConfig, "L0")
+	return story.playWithNewMember(t)
+}
+
+// playWithNewMember returns the verdicts of 80 windows. The relay's member is replaced after 60.
+func (t *tale) playWithNewMember(test *testing.T) (tw *twins, direct, member string) {
+	tw = newTwins(test, onChangeConfig, "L0")
 	for window := range 80 {
 		tw.at(time.Second)
 		if window == 60 {
@@ -277,7 +282,7 @@ func joinAfterAFailover(t *testing.T, backupSpeaks int) (tw *twins, direct, memb
 			tw.startMember()
 		}
 		tw.at(5 * time.Second)
-		tw.write(story.rows("L0", window))
+		tw.write(t.rows("L0", window))
 		one, other := tw.close()
 		direct, member = direct+one, member+other
 	}
@@ -288,6 +293,19 @@ func TestANewMemberAlertsForALinkThatDiedBesideItsBackup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, direct, member := joinAfterAFailover(t, 36)
 		if !strings.HasSuffix(direct, "AAAAA") || !strings.HasSuffix(member, "AAAAA") {
+			t.Errorf("it reads\n%s directly, and\n%s by the relay", direct, member)
+		}
+	})
+}
+
+// The backup gets its counters only as the first link dies, so only its first word shows that there are two.
+func TestARenameThatIsUndoneHidesNoDeadLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		story := tale{jobs: []string{"a", "b", "a"}, renamed: []int{40, 50}, links: []link{
+			{label: ",uplink=fibre", until: 30, words: map[int]int{0: 1, 30: 0}},
+			{label: ",uplink=lte", from: 30, until: forEver, words: map[int]int{0: 1, 40: 1, 50: 1}},
+		}}
+		if _, direct, member := story.playWithNewMember(t); strings.Contains(direct[30:]+member[30:], ".") {
 			t.Errorf("it reads\n%s directly, and\n%s by the relay", direct, member)
 		}
 	})

@@ -104,6 +104,9 @@ func (r *Relay) passOnLocked(s *series, e *relayed.Entry, arrived time.Duration)
 	for _, to := range s.line.streams {
 		r.enqueue(to, e)
 	}
+	if s.isRevivedBy(e) {
+		r.beginAnew(s)
+	}
 	s.take(e, arrived)
 }
 

@@ -82,10 +82,22 @@ func (d *Detector) history(line int, metric string) *stream.History {
 // beginAnew is for a replaced state that is sent again. Its earlier words were of another turn, and so ran beside nothing.
 func (d *Detector) beginAnew(r ref) {
 	m, o := d.bound(r)
-	o.Source.BeginSpell()
-	past := d.histories[d.lines[o.Line]]
-	if at := slices.IndexFunc(past, func(h stream.History) bool { return h.Metric == m.name }); at >= 0 {
-		past[at].Spells = slices.DeleteFunc(past[at].Spells, func(s stream.Spell) bool { return s.Part == o.Source.Part && s.Rest == o.Source.Rest })
+	own, past := o.spell(), cmp.Or(d.history(int(o.Line), m.name), new(stream.History))
+	isOwn := func(s stream.Spell) bool { return s.Part == own.Part && s.Rest == own.Rest }
+	for _, s := range past.Spells {
+		if isOwn(s) {
+			own.First = min(own.First, s.First)
+		}
+	}
+	var others []stream.Spell
+	for _, other := range d.group(int(o.Line), MetricID(r.metric), own.Part) {
+		if !d.isReplaced(other) {
+			others = append(others, m.bindings[other.slot].spell())
+		}
+	}
+	if !stream.ShowsTwoLinks(own, others) {
+		o.Source.BeginSpell()
+		past.Spells = slices.DeleteFunc(past.Spells, isOwn)
 	}
 }
 

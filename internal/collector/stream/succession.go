@@ -145,6 +145,22 @@ func MayGoOn(old, next Spell, nextIsReplaced bool) bool {
 	return lead > 0 || lead >= -int64(LastWord) && !nextIsReplaced
 }
 
+// ShowsTwoLinks reports whether a replaced state's words must be kept when it is sent again. The others are those beside it that are not replaced.
+// Its words may be all that shows its link to have spoken before another's last word, as a backup's does.
+func ShowsTwoLinks(own Spell, others []Spell) bool {
+	for _, other := range others {
+		ended := other.Last - int64(LastWord)
+		for name := range (own.Rest + "," + other.Rest).All() {
+			value := own.Rest.Get(name)
+			seemsToFollow := func(heir Spell) bool { return heir.Rest.Get(name) == value && heir.First >= ended }
+			if own.First < ended && other.Rest.Get(name) != value && slices.ContainsFunc(others, seemsToFollow) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Relate says whether a state goes on as another.
 func (e *Evidence) Relate(old, next Spell) Relation {
 	if old.Part != next.Part || old.Rest == next.Rest {
