@@ -329,3 +329,29 @@ func TestKnownIssueANewMemberLacksAStateThatMayHaveBeenReplaced(t *testing.T) {
 		tw.startMember()
 	})
 }
+
+// The relay's queue still has the polls from before the link died. They must not make it one that has worked since its acceptance.
+func TestARestartBehindARelayUndoesNoRecentAcceptance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const accepted, restarted = 6, 8
+		tw, got := newTwins(t, "version: 1", "L0"), ""
+		for window, status := range []int{1, 1, 1, 1, 1, 2, 2, 2, 2, 2, 1, 1, 2} {
+			if window == accepted || window == restarted {
+				tw.stopMember()
+				if window == accepted {
+					tw.member.AcceptAsOf(0, time.Now())
+				} else {
+					tw.member = tw.member.restarted("version: 1")
+				}
+				tw.startMember()
+			}
+			tw.at(time.Second)
+			tw.write(fmt.Sprintf("ifOperStatus,line=L0 value=%d %d", status, time.Now().UnixNano()))
+			_, member := tw.close()
+			got += member
+		}
+		if strings.Count(got[accepted:], "A") != 1 || !strings.HasSuffix(got, "A") {
+			t.Errorf("it reads %s, but should alert only once it has worked and failed again", got)
+		}
+	})
+}

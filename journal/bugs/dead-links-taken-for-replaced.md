@@ -9,8 +9,10 @@ These are the leads that [the testers of that rule](the-rule-for-replaced-states
 | After a crash, a link that died beside its backup read healthy. This was known from reading. | The changes of state are logged, but the polls since the last save are lost. So the two links' counters never seemed to overlap. | If a link died in that time, and polls under other labels are there at the restart, the polls until the save count as forgotten. |
 | `fuzz2.py --relay` with `SEED=74`: the dead line L327 read healthy. | One shared poll passes for a rolling rename. With slow polls, that is all that a backup shares with a link that dies soon after its start. | It proves nothing if the old state spoke between the new labels' first poll and the old ones' next. |
 | A new member behind a relay was blind where the old ones alerted. | It guessed that a state that it had read back might be replaced, though the relay had told it of both links' polls. | It does not, if both their polls and their words have overlapped. |
+| The rule's own random test failed on 3 of 12 unused seeds: a dead link read healthy once a rename was undone. | A state that is sent again forgot its earlier words. A backup's first word was all that showed two links. | Those words stay while another link's last word came after them, and before their heir's first. |
+| `core5-backup-link-hides-dead-one`, by a tester: a second device dialled its own `ppp0`, and the first one's read healthy. | A port's own polls decided, though another port had both devices at once. | Any one port that has had both values at once contradicts them. |
 
-`TestAWithdrawnFindingGivesADeadLinkItsVerdictBack` is seeded, and guards the first two. The others have `TestACrashHidesNoLinkThatDiedBesideItsBackup`, `TestALinkThatDiesWithinAPollOfItsBackupsStartIsNotHealthy` and `TestANewMemberAlertsForALinkThatDiedBesideItsBackup`. Each fails on 4e807e19.
+`TestAWithdrawnFindingGivesADeadLinkItsVerdictBack` is seeded, and guards the first two. The others have `TestACrashHidesNoLinkThatDiedBesideItsBackup`, `TestALinkThatDiesWithinAPollOfItsBackupsStartIsNotHealthy`, `TestANewMemberAlertsForALinkThatDiedBesideItsBackup`, `TestARenameThatIsUndoneHidesNoDeadLink` and `TestABackupDevicesPortHidesNoDeadOneOfTheSameName`. Each fails on 4e807e19.
 
 ## Results
 
@@ -24,7 +26,7 @@ Of 1,788 stories that are fed directly, 593 have two links, of which one dies. T
 | The first of those, with windows of 10 s | 24 | 3 |
 
 No repaired line got worse. In the last row two dead lines went from alerting to blind, and six the other way.
-On real processes, two seeds of the fuzzers had one dead line each that read healthy, and now none.
+On real processes, two seeds of the fuzzers had one dead line each that read healthy, and now none. The rule's random test passed seeds 2 to 53 before the last fix.
 
 ## What it costs
 
@@ -33,7 +35,9 @@ No format changed. A line is now blind until it is accepted in two more cases, w
 - Its modem died since the last save, and a new one is there when the crashed collector returns.
 - Its state changed in the one poll in which its job was renamed, and is sent under the new name only later, with another stamp.
 
-These are milliseconds, in three alternate runs on a machine that ran nothing else.
+A rename that shares two polls on one port now proves nothing for the line's other ports either.
+
+These are milliseconds, in three alternate runs on a machine that ran nothing else. They lack the last two fixes.
 
 | benchmark | before | after |
 | --- | --- | --- |

@@ -267,6 +267,7 @@ func (s *series) overdue(m *metric, at *moment) bool {
 func (s *series) accept(m *metric) {
 	if m.role != noRole && m.failure(s.Reader.LastValue) == 1 && s.Counts[limit].Outage >= faultEvidence {
 		s.Counts[limit], s.Reach = count{}, untried
+		s.Reader.TroubledFrom = s.Reader.LastTime + 1 // A replay of earlier polls must not show that it has worked.
 	}
 	if s.addsUp() { // Its past as a gauge no longer counts, so it is read as a counter.
 		s.Reader.Rises, s.Reader.Falls = settledRises, 0

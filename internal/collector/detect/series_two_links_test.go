@@ -204,3 +204,19 @@ func TestKnownIssueARenameThatACrashHasLostOutlastsALaterRepair(t *testing.T) {
 	}.play()
 	knownbug.Shows(t, !strings.HasSuffix(got, "."), "it reads %s", got)
 }
+
+// The two devices are polled side by side on another port, where the first one may go on or die too.
+func TestABackupDevicesPortHidesNoDeadOneOfTheSameName(t *testing.T) {
+	t.Parallel()
+	const first, backup = "device=a,ifName=ppp0", "device=b,ifName=ppp0"
+	for _, firstPolledUntil := range []int{60, never} {
+		got := linkStory{
+			pollEvery: 1,
+			polls:     []linkPolls{{"device=a,ifName=lan0", 0, firstPolledUntil}, {"device=b,ifName=lan0", 0, never}, {first, 0, 60}, {backup, 63, never}},
+			words:     []linkWord{said(first, 0, 1), said(first, 60, 0), said(backup, 63, 1)},
+		}.play()
+		if strings.Contains(got[60:], ".") {
+			t.Errorf("with the first device polled until %d, it reads %s", firstPolledUntil, got)
+		}
+	}
+}

@@ -150,6 +150,22 @@ func (h *History) has(name, value string) bool {
 	return slices.ContainsFunc(h.Spells, func(s Spell) bool { return s.value(name) == value })
 }
 
+// overlapsOnOnePort reports whether two spells with the same declared labels have had two values of another at once.
+func (h *History) overlapsOnOnePort(name, one, other string) bool {
+	for i := range h.Spells {
+		s := &h.Spells[i]
+		if s.Part == "" || s.value(name) != one {
+			continue
+		}
+		for j := range h.Spells {
+			if its := &h.Spells[j]; its.Part == s.Part && its.value(name) == other && s.overlaps(its) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // turns returns when a label had some value, in order, whatever the other labels were. A pause ends a turn only if another value filled it.
 func (h *History) turns(name, value string) []Spell {
 	var own, others []Spell

@@ -14,7 +14,7 @@ import (
 //   - Nor have the states: none had the new value until the old one's last word, unless the labels have only gone back to it.
 //   - The old one did not speak between the new value's first poll and the next that its own value was due.
 //
-// Only a port's own polls and those of the whole line count, if they have had both values.
+// Only a port's own polls and those of the whole line count, if they have had both values. But any port that has had both at once contradicts them.
 
 // LastWord is how far apart the words of one event may come: an old modem's last and a new one's first, or the states that begin a subscription.
 const LastWord = 5 * time.Second
@@ -40,6 +40,8 @@ type Evidence struct {
 	// changes has what Polls shows of each change of a label that has been asked about, and ports has Polls as each port sees it.
 	changes map[labelChange]finding
 	ports   map[Labels][]History
+	// twofold has the answers of somePortHadBoth.
+	twofold map[labelChange]bool
 }
 
 // A labelChange is of one port, or of the whole line if that is empty.
@@ -62,20 +64,39 @@ func (e *Evidence) Reset() {
 	e.Words, e.Polls = e.Words[:0], e.Polls[:0]
 	clear(e.changes)
 	clear(e.ports)
+	clear(e.twofold)
 }
 
 // find goes by a port's own polls where they have had both values. Another port may have had its new ifIndex all along, or be renamed later.
 func (e *Evidence) find(label labelChange) finding {
 	own := e.findIn(label)
-	if own.compared || label.port == "" {
+	if label.port == "" {
 		return own
 	}
 	label.port = ""
+	if own.compared {
+		own.overlapped = own.overlapped || e.somePortHadBoth(label)
+		return own
+	}
 	pooled := e.findIn(label)
 	if pooled.overlapped && own.polledAnew { // Its old polls may have been dropped, and other ports' cannot contradict what they showed.
 		return finding{}
 	}
 	return pooled
+}
+
+// somePortHadBoth reports whether any one port has been polled with both values at once. They then name two things, such as two devices.
+func (e *Evidence) somePortHadBoth(label labelChange) bool {
+	both, known := e.twofold[label]
+	if known {
+		return both
+	}
+	both = slices.ContainsFunc(e.Polls, func(h History) bool { return h.overlapsOnOnePort(label.name, label.from, label.to) })
+	if e.twofold == nil {
+		e.twofold = map[labelChange]bool{}
+	}
+	e.twofold[label] = both
+	return both
 }
 
 func (e *Evidence) findIn(label labelChange) finding {
