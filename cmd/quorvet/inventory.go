@@ -50,7 +50,7 @@ func riskRefused(err error) error {
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == http.StatusPreconditionFailed {
 		return err
 	}
-	return fmt.Errorf("%w; nothing was changed (--dry-run shows the plan, and --accept-risks goes ahead)", err)
+	return fmt.Errorf("%w; nothing was changed (--dry-run shows the plan, and --accept-risks goes ahead despite any risks in it)", err)
 }
 
 func (f editFlags) print(result client.InventoryResult) error {
