@@ -91,6 +91,7 @@ class FailureChecker(PeopleChecker):
             for w in windows:
                 self.check_kept_away(w, cut, begins[w] + self.horizon)
             may_begin_again = outages or cut["group"] == "committee" or not self.o["lies"] or "silent" in self.o["lies"]
+            thin = [self.close(w) for w in self.whole() if self.half_silent(w)]
             for w in windows:
                 if not (waiting := self.waiting(w, cut)):
                     continue
@@ -99,8 +100,17 @@ class FailureChecker(PeopleChecker):
                 early = [at - horizon for at in lacking if at < min(back, horizon - 2 * self.o["window"])]
                 self.expect(not early, "H1 an addendum waits until its horizon", early[:1], w)
                 if horizon + HORIZON_SLACK < back and not may_begin_again:
+                    again = [at for at in thin if begins[w] < at < horizon + HORIZON_SLACK]
+                    self.expect(not again, "NOTE half of a committee was late for a set, so a horizon began again", len(again), w)
+                    if again:
+                        continue
                     overdue = [r["began"] - horizon for r, body in reads[w] if not body["final"] and r["began"] > horizon + HORIZON_SLACK]
                     self.expect(not overdue, "H2 an addendum ends at its horizon", overdue[-1:], w)
+
+    def half_silent(self, w: int) -> bool:
+        """Whether a set left every line of some committee undecided, as it does only if it lacks half of that committee's reports."""
+        undecided = set(self.get(w, "/undecided")["lines"])
+        return any(all(line in undecided for line in c["lines"] if line[-1] != "9") for c in self.setup["committees"])
 
     def horizon_begins(self, w: int, outages: list[float]) -> float:
         begins = self.close(w)
