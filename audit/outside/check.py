@@ -16,6 +16,7 @@ import re
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
 from check_annex import AnnexChecker
@@ -154,9 +155,13 @@ class Checker(AnnexChecker, FailureChecker):
         return any(a["line"] == line and a["e"] >= least for a in self.get(w)["alerts"] + self.get(w, "/late")["alerts"])
 
     def seen_dim(self, line: str, w: int) -> bool:
-        """Whether a line has lost light, and most of its committee has had five samples of that."""
-        spell = itertools.takewhile(lambda v: self.world.dim(self.committee[line]["kind"], line, v), itertools.count(w, -1))
-        fed = (v for v in spell if self.heard(line, v))
+        """Whether a line has lost light, and most of its committee has had five samples of that.
+
+        Levels are not tested while a link is down. So once that is back, the samples from that time do not count.
+        """
+        down = partial(self.world.down, kind := self.committee[line]["kind"], line)
+        spell = itertools.takewhile(lambda v: self.world.dim(kind, line, v), itertools.count(w, -1))
+        fed = (v for v in spell if self.heard(line, v) and (down(w) or not down(v)))
         return len(list(itertools.islice(fed, 5))) == 5
 
     def check_recovery(self, line: str, w: int, state: str, well: float, lossy: float) -> None:
