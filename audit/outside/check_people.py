@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from record import OUTAGES, Json, Record
 from rig import alerting
 
+DEADLINE = 15  # Seconds after a close.
 PAGER_PATIENCE = 25  # Seconds. A page that is sent late fires for 15.
 WORK_WINDOWS = 15  # Work has 6 to finish after its silence, and its lines take 6 more to leave. The rest is for deciding and reading.
 
@@ -130,6 +131,12 @@ class PeopleChecker(Record):
                     self.expect(alerting(body) <= {line for b in given[body["window"]] for line in alerting(b)},
                                 "A11 O3 a follower gets what a restore kept", body["window"])
 
+    def left_alone(self, fault: Json, at: float) -> bool:
+        """Whether a cut has lately kept a voter from learning of a window until that was overdue. It cannot tell that from an outage."""
+        overdue = fault["t"] + DEADLINE
+        voter = any(who in range(self.o["voters"]) for who in fault["nodes"])
+        return bool(voter and fault["how"] == "cut" and overdue < fault["end"] and overdue < at < fault["end"] + 60)
+
     def check_pager(self) -> None:
         """Alertmanager may differ from the live incidents only briefly, or in an outage."""
         since: dict[tuple[str, str, str], float] = {}
@@ -152,7 +159,7 @@ class PeopleChecker(Record):
             due = {alert for alert in due if alert[0] not in excused}
             if any(0 < e["t"] - restore < 40 * self.o["window"] + self.o["lag"] for _, restore in self.restores):
                 due &= firing  # Its incidents wait for their faults to show.
-            if any(f["group"] in OUTAGES and f["t"] < e["t"] < f["end"] + 60 for f in self.faults):
+            if any(f["group"] in OUTAGES and f["t"] < e["t"] < f["end"] + 60 or self.left_alone(f, e["t"]) for f in self.faults):
                 firing -= {("QuorvetCannotPublish", "critical")} - due  # A watchdog's page is left to run out.
             wrong = {("lacks", *alert) for alert in due - firing} | {("keeps", *alert) for alert in firing - due}
             since = {alert: since.get(alert, e["t"]) for alert in wrong}
