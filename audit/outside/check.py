@@ -149,6 +149,9 @@ class Checker(AnnexChecker, FailureChecker):
     def heard(self, line: str, w: int) -> bool:
         return bool(sum(line in self.said.get((name, w), ()) for name in self.roles) >= self.majority)
 
+    def starting(self, line: str, w: int) -> int:
+        return sum(line in self.queued.get((name, w), ()) for name in self.roles)
+
     def clearly_alerts(self, line: str, w: int) -> bool:
         """A write whose answer was lost may still have counted. Strengths are rounded down."""
         least = 0.8 * self.e_value(1e-12) / self.majority
@@ -223,6 +226,8 @@ class Checker(AnnexChecker, FailureChecker):
                 self.expect(state == "alert", "NOTE an edited line's clear fault is only blind", line, w)
             elif not self.excused(w, honest) and len(self.not_cut_off(line, w, honest)) >= self.majority:
                 self.expect(state == "alert", f"C1 C9 C10 C14 a clear {kind} fault alerts", line, self.get(w, "/late")["complete"], w)
+        elif kind == "fed" and world.down(kind, line, w) and len(honest) + self.starting(line, w) >= self.majority:
+            self.expect(state != "healthy", "C2 a clear fault never reads healthy", line, w)
         elif self.seen_dim(line, w):
             self.expect(state != "healthy", "D4 D8 D11 D13 lost light never reads healthy", line, w)
             self.expect(state == "alert" or not heard, "NOTE lost light is only blind", line, w)

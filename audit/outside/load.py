@@ -18,10 +18,11 @@ from typing import Any
 from liar import ANNEX_LIES, LIES, Liar
 from people import People
 from record import parts
-from rig import ALERTMANAGER, BINARY, MODEMS, Answer, Client, Cluster, Node, each, keep_reporting, main, sleep_until, spawn, until
+from rig import ALERTMANAGER, BINARY, MODEMS, RELAY_PORT, Answer, Client, Cluster, Node, each, keep_reporting, main, sleep_until, spawn, until
 from world import HARMLESS_LOSS_PERCENT, LOSS_PERCENT, World
 
 CHANGERS = 4
+LONGEST_START = 10  # Seconds in which a collector must reach its relay.
 FAULTS = ("few:kill,few:stop,few:pause,few:cut,few:deaf,few:power,one:wipe,one:rollback,most:kill,most:pause,most:cut,"
           "aggregators:power,all:power,collectors:power,collectors:stop,collectors:pause,collectors:cut,"
           "collectors:wipe,collectors:rollback,collectors:clock,one:clock,liar:quarantine")
@@ -34,6 +35,7 @@ class Load:
         self.processes = threading.Lock()  # Two faults must not restart one collector at once.
         self.known: set[object] = set()
         self.roles: dict[str, str] = {}
+        self.starting: dict[Node, float] = {}
         self.relays = [f"r{100 + i}" for i in range(options.relays)]
         self.stopping = self.done = False
         self.parts = parts(vars(options))
@@ -72,11 +74,19 @@ class Load:
     def fed(self, name: str, window: int, lines: list[str]) -> None:
         self.note("fed", who=name, window=window, lines=self.stored(" ".join(lines)))
 
-    def relayed(self, members: list[str], _: str, window: int, lines: list[str]) -> None:
-        """A write that a relay has confirmed counts as one to each of its members that runs."""
+    def relayed(self, members: list[str], relay: str, window: int, lines: list[str]) -> None:
+        """A write that a relay has confirmed counts as one to each of its members that runs, and is not still starting."""
         for name in members:
             if its := [line for line in self.c.lines_of(name) if line in lines]:
-                self.fed(name, window, its)
+                self.note("queued" if self.is_starting(name, relay) else "fed", who=name, window=window, lines=self.stored(" ".join(its)))
+
+    def is_starting(self, name: str, relay: str) -> bool:
+        """A collector lists its lines before it dials its relay. It has started once an earlier write found it connected, or its time is up."""
+        if time.time() > self.starting.get(name, 0) + LONGEST_START:
+            return False
+        if self.c.connected(name, relay, RELAY_PORT):
+            del self.starting[name]
+        return True
 
     # Collectors and modems
 
@@ -86,6 +96,7 @@ class Load:
         return {"p": outliers} | ({"off": off} if off else {})
 
     def start(self, who: Node) -> None:
+        self.starting[who] = time.time()
         self.c.start(who, *(["--probe", "icmp"] if self.roles.get(str(who)) == "probed" else []))
 
     def run_modems(self) -> None:

@@ -56,6 +56,8 @@ class Record(Findings):
         self.said: dict[tuple[str, int], set[str]] = {}  # The lines that every report or write on a window had.
         for e in self.events["report"] + self.events["fed"]:
             self.said[e["who"], e["window"]] = self.said.get((e["who"], e["window"]), lists[e["lines"]]) & lists[e["lines"]]
+        # What a relay confirmed while a member was starting. That member may test it only in a later window.
+        self.queued = {(e["who"], e["window"]): set(self.text[e["lines"]].split()) for e in self.events["queued"]}
 
     def describe(self, detail: object) -> str:
         return self.story(detail) if isinstance(detail, int) and detail in self.windows else str(detail)

@@ -9,6 +9,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import sys
@@ -339,6 +340,11 @@ class Cluster:
         """Limits what a node receives, behind a queue of up to 2 s. 0 lifts the limit."""
         device = f"dev v{self.space(who)} root"
         sh(f"tc qdisc replace {device} " + (f"tbf rate {kbits}kbit burst 4k latency 2s" if kbits else "pfifo"))
+
+    def connected(self, who: Node, other: Node, port: int) -> bool:
+        """Whether a node's kernel has an established connection to a port of another."""
+        remote = f"{socket.inet_aton(self.host(other))[::-1].hex().upper()}:{port:04X}"
+        return any(row.split()[2:4] == [remote, "01"] for row in Path(f"/proc/{self.space(who)}/net/tcp").read_text().splitlines())
 
     def plug(self, who: Node, plugged: bool) -> None:
         sh(f"ip link set v{self.space(who)} {'master br0' if plugged else 'nomaster'}")
