@@ -27,6 +27,7 @@ from rig import alerting
 from world import CALM_START, FAULTY_DBM, HEALTHY_DBM, OFF_DBM, PORT_STEP_DB, SURE
 
 ALPHA = 0.05
+GRAPH_SLACK = 0.21  # dB. The noise is up to 0.1, and a point is rounded to 0.2.
 OMITTED_AT_ZERO = {"off_lines": 0, "place_alerts": 0}  # by a summary, and not by its window
 SAVING = 0.45  # Seconds after a close by which a collector has a clear fault on its disk.
 
@@ -313,11 +314,11 @@ class Checker(AnnexChecker, FailureChecker):
             for series in body["series"]:
                 self.expect(series["metric"] != "invented", "I12 liars add no metric", body["line"])
                 kind = self.committee[body["line"]]["kind"]
-                least = (FAULTY_DBM if body["line"][-1] == "5" else HEALTHY_DBM) - 0.11
+                least = (FAULTY_DBM if body["line"][-1] == "5" else HEALTHY_DBM) - GRAPH_SLACK
                 least -= PORT_STEP_DB * bool(self.world.port_fall(kind, body["line"]))
                 least = OFF_DBM if self.world.household(kind, body["line"]) else least
                 for point in series["points"] if series["metric"] == METRIC else []:
-                    self.expect(point["value"]["max"] >= least and point["value"]["min"] <= HEALTHY_DBM + 0.11,
+                    self.expect(point["value"]["max"] >= least and point["value"]["min"] <= HEALTHY_DBM + GRAPH_SLACK,
                                 "I12 a graph holds an honest value", body["line"], point)
         for r, body in self.answers("suspects"):
             framed = [s for s in body["items"] if self.roles[s["collector"]] != "liar" and s["behaviour"] != "withholding"]
