@@ -130,7 +130,7 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 	}
 	leader()
 	// Windows are so short here that a second more or less for the restart decides whether the outage is a long one.
-	missed := missedInARow(ctx, t, operator, c.Schedule, lostAt)
+	missed := missedInARow(ctx, t, operator, c.Schedule, lostAt.Add(-wire.Deadline)) // Earlier windows may have been undecided.
 	t.Logf("it has missed %d windows in a row", missed)
 	if missed < incident.LongOutage {
 		expect(first, "resolved "+outage)
