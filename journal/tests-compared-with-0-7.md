@@ -80,3 +80,13 @@ Two are in the first table. OnlyARareLineHasASpell tested an excuse that was del
 ## What runs
 
 77 more of the old tests call `lengthy.Test`, so a plain `go test ./...` [skips them](ci-queue.md). CI builds with a tag that runs them, also under the race detector. No package has left its lists.
+
+## After 4e807e19
+
+The changes up to 7f896793 were read too, in `audit/outside` and in the old tests below. These accept more, and each had a second reader. That day's changes to `.ci` were not read.
+
+| test | what changed |
+| --- | --- |
+| RealAlertmanagersThroughFailoversAndAnOutage | If its outage has missed enough windows to be a long one, it expects the second page that the manual promises. Otherwise it is as before. |
+| The prober's tests in namespaces | They wait up to a minute for their results, so they no longer check that 100 come in 6 s. |
+| `audit/outside` | Five rules excuse more: a graph's rounding, light that was read while a link was down, writes to a collector that is starting, a horizon that began again, and the page of a voter that was cut off. |
