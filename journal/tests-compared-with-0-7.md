@@ -89,4 +89,4 @@ The changes up to 7f896793 were read too, in `audit/outside` and in the old test
 | --- | --- |
 | RealAlertmanagersThroughFailoversAndAnOutage | If its outage has missed enough windows to be a long one, it expects the second page that the manual promises. Otherwise it is as before. |
 | The prober's tests in namespaces | They wait up to a minute for their results, so they no longer check that 100 come in 6 s. |
-| `audit/outside` | Five rules excuse more: a graph's rounding, light that was read while a link was down, writes to a collector that is starting, a horizon that began again, and the page of a voter that was cut off. |
+| `audit/outside` | Five rules excuse more: a graph's rounding, light that was read while a link was down, writes to a collector that is starting, a horizon that began again, and the page of a voter that was cut off. Its reader refused the first form of the last, which was then narrowed to whole cuts. |
