@@ -127,3 +127,11 @@ func TestKnownIssueANewFaultWaitsForTheMinuteAfterItsPortsSilence(t *testing.T) 
 func TestKnownIssueARulesLinesMayNotMakeTenWithTwoBlindOnesOfTheirPort(t *testing.T) {
 	shows(t, ruleRemoves, "splitters; cut n0/p1/0-7; wait 35; dark n0/p0-1/31; cut n0/p0-2/24-27; wait 1; ack; dark n0/p1/12")
 }
+
+func TestKnownIssueASplitterThatFailsAsItsPortsPageIsTakenPagesLate(t *testing.T) {
+	shows(t, ruleUnpaged, "splitters; cut n0/p0/16-31; wait 1; ack; cut n0/p0/0-7; repair n0/p0/16-31")
+}
+
+func TestKnownIssueAnOutageLetsOlderFaultsMakeTenWithARulesNewLines(t *testing.T) {
+	shows(t, delayAdds, "outage 20 3; cut n4/p0-1/24-27; wait 45; cut n4/p1/0-7; splitters")
+}
