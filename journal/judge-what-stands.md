@@ -64,7 +64,21 @@ Three expectations changed, each after a review. `TestARuleTakesNoLineThatAPlace
 
 ## The last two runs
 
-At 4e807e19, 20 of the 10,000 seeds from 2,000,000 failed. [Seven causes were then fixed](bugs/pages-follow-their-reason.md).
+At 4e807e19, 20 of the 10,000 seeds from 2,000,000 failed. [Seven causes were then fixed](bugs/pages-follow-their-reason.md). The judge was not changed. **The tracker still does not pass.**
+
+| 10,000 seeds from | code | stories that failed | a page was late or missing |
+| --- | --- | --- | --- |
+| 2,000,000 | 4e807e19 | 20 | 13 |
+| 2,000,000 | The tracker of d836029e | 16 | 10 |
+| 3,000,000, unused until then | The same | 16 | 10 |
+
+The 16 of the second run are among the 20 of the first. Once shrunk, all 16 of the third fail at 4e807e19 too. Each kind has [a known issue](../docs/known-issues.md#pages-that-come-late-or-never). A few of those were worded from their stories, and not traced.
+The stories above that had not been traced were played again. Two now pass, and the others are of those kinds.
+
+In two kinds the judge may ask for more than the manual. It was left as it is:
+
+- It dates a fault anew when that goes blind, and so demands a page for faults that began over 5 minutes apart. That is the commonest failure: 2 of the second run at least, and 4 of the third.
+- It lets what is left of a page help new lines to make ten, but not if a rule's page had most of the first. In that story it also demands the page that it then calls needless.
 
 ## What it costs
 

@@ -135,3 +135,11 @@ func TestKnownIssueASplitterThatFailsAsItsPortsPageIsTakenPagesLate(t *testing.T
 func TestKnownIssueAnOutageLetsOlderFaultsMakeTenWithARulesNewLines(t *testing.T) {
 	shows(t, delayAdds, "outage 20 3; cut n4/p0-1/24-27; wait 45; cut n4/p1/0-7; splitters")
 }
+
+func TestKnownIssueLinesThatFailAsTheirPowerReturnsInAnOutageMayNotMakeTen(t *testing.T) {
+	shows(t, delayRemoves, "power n0/p0 0 0; cut n0/p1/8-15; wait 10; outage 40 3; repair n0/p0/0-7; cut n0/p0; wait 1; repair n0/p0")
+}
+
+func TestKnownIssueTicketAfterCanAddAPageForLinesThatAreMoved(t *testing.T) {
+	shows(t, holdDiffers, "hold 30; move n0/p0/16-21; wait 1; cut n1/p0/12; cut n0/p0-1; move n0/p1/0-7")
+}
