@@ -415,6 +415,9 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	if !replica {
 		d.noteSource(m, o)
 		d.notePolls(int(o.Line), m.name, stream.Spell{Part: st.id.Part, Rest: st.id.Rest, First: one.Time, Last: one.Time})
+		if o.Source.TookOverAfter(one.Time) && d.hasStateOnChange(int(o.Line)) { // A relay gives former labels' polls again, which ran beside nothing.
+			return Standby
+		}
 	}
 	if !replica && o.Source.TakesTurns(&odd.rival, one) && d.mayTakeTurn(st.ref, odd.rival.Held, one.Value) {
 		odd.rival.Hold(one, arrived)

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"testing"
@@ -212,4 +213,37 @@ func TestKnownIssueARenameFromBeforeAnUpgradeThatIsUndoneInAFaultOutlastsTheRepa
 	l.turn("a,k8s=p2", 1)
 	p := l.poll("a,k8s=p2", 30)
 	knownbug.Shows(t, !(p > alertAt), "long after its repair, p = %g", p)
+}
+
+// After a restart a relay gives its last minute again, which may have polls under former labels. Here there is a poll in each second.
+func TestRepeatedPollsOfAFormerJobMakeItNoSecondLink(t *testing.T) {
+	t.Parallel()
+	const restarted, repaired = 250, 290
+	jobs := map[int]string{0: "a", 230: "b", 240: "c", 270: "a"}
+	l, job, p := newRenamedLine(1), "", 0.0
+	var polled []string
+	for second := range 400 {
+		now := Sample{Time: timeOf(second), Arrived: time.Duration(second) * time.Second}
+		if second == restarted {
+			clear(l.streams)
+			for old := second - 50; old < second; old++ {
+				l.send("in_errors", polled[old], Sample{Time: timeOf(old), Value: 7, Arrived: now.Arrived})
+			}
+		}
+		job = cmp.Or(jobs[second], job)
+		polled = append(polled, job)
+		if jobs[second] != "" || second == repaired {
+			now.Value = oneIf(second < 230 || second >= repaired)
+			l.send("link_up", job, now)
+		}
+		now.Value = 7
+		l.send("in_errors", job, now)
+		if second%10 == 9 {
+			p = l.Close(int64(firstTest + second/10))[0]
+			l.Learn()
+		}
+	}
+	if !(p > alertAt) {
+		t.Errorf("after its repair, p = %g: %s", p, l.WhyBlind(0))
+	}
 }

@@ -81,6 +81,9 @@ const paused = math.MaxInt64
 // BeginSpell has the next sample begin one.
 func (src *Source) BeginSpell() { src.Since = paused }
 
+// TookOverAfter reports whether the source replaced one with other labels, and began after some time.
+func (src *Source) TookOverAfter(at int64) bool { return src.Former != nil && at < src.Spell().First }
+
 // Spell returns the source's present one.
 func (src *Source) Spell() Spell {
 	spell := Spell{Part: src.Part, Rest: src.Rest, First: min(src.Since, src.Newest.Time), Last: src.Newest.Time}
