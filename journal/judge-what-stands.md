@@ -64,7 +64,7 @@ Three expectations changed, each after a review. `TestARuleTakesNoLineThatAPlace
 
 ## The last two runs
 
-At 4e807e19, 20 of the 10,000 seeds from 2,000,000 failed. [Seven causes were then fixed](bugs/pages-follow-their-reason.md). The judge was not changed. **The tracker still does not pass.**
+At 4e807e19, 20 of the 10,000 seeds from 2,000,000 failed. [Five causes were then fixed](bugs/pages-follow-their-reason.md). The judge was not changed. **The tracker still does not pass.**
 
 | 10,000 seeds from | code | stories that failed | a page was late or missing |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Pages that did not follow their reason
 
-**Found by** a tester (the `w3p-` cases), and by [the judge of pages](../judge-what-stands.md#the-last-two-runs) on 10,000 unused seeds at 4e807e19. Each test fails without its fix. The judge's stories are in `TestStoriesThatOnceFailedPass`.
+**Found by** [the judge of pages](../judge-what-stands.md#the-last-two-runs) on 10,000 unused seeds at 4e807e19. Each test fails without its fix. The judge's stories are in `TestStoriesThatOnceFailedPass`.
 
 | case | how it showed | cause | fix | test |
 | --- | --- | --- | --- | --- |
@@ -9,18 +9,13 @@
 | The judge | A second splitter had no page of its own. | The first one's lines made a new outage of the node, whose page took the second and did not ring. | Only the node's own lines count for that. | A story, which was `TestKnownIssueASplitterThatFailsSoonAfterOtherLinesOfAPageHasNoPage` |
 | The judge | A node paged a minute late beside a power cut. | A rule's lines did not count among those that must not wait. | They do. | A story |
 | The judge | Eight lines paged after their rule was removed. | In the window in which they left its page, they counted as both lent and own. | A line that joins an incident is no longer lent to it. | A story |
-| `w3p-one-modem-rings-beside-rules-page` | Each reboot of a tenth modem rang the port. | Its page ended with nine of its ten lines down. | It stays `recovering` while most of the lines for which it rang are down in a rule's page of that port. | `TestAFewModemsThatRebootBesideARulesLinesRingTheirPortOnce`, `TestAPortsPageEndsWithTheRulesLinesThatItWaitedFor` |
-| `w3p-dark-node-rings-again-for-powerless-ports` | A port paged, and its node 100 s later. | Lines that were off count as blind later than the others. | The first page names the node, and those lines are no news to it. | `TestADarkNodeRingsOnceThoughOnlyOneOfItsPortsHadPower` |
-
-The last three tests replace `TestKnownIssueOneModemRingsAgainBesideNineLinesOfARulesPage` and `TestKnownIssueADarkNodeRingsAgainForItsPortsWithoutPower`.
 
 ## What it costs
 
-- A port's page that nobody has acknowledged now fires for as long as the rule's page beside it, though it lists no line. Without the rule, one page would fire for that long.
-- Five modems that alerted and were switched off now do make ten with five faults of their node, if all began within 5 minutes, three or more to a port. The manual said so already.
+Five modems that alerted and were switched off now do make ten with five faults of their node, if all began within 5 minutes, three or more to a port. The manual said so already.
 
 `lab/incidents` printed the same before and after, for `race --hours 40` and `night --off 0.1 --spread 1.5,3`, with 50,000 lines and the seed 7.
-Old and new were timed in turn, three runs each, on a machine that ran nothing else. `BenchmarkManyIncidents` did not finish in the 45 s that it had.
+Old and new were timed in turn, three runs each, on a machine that ran nothing else. Both trials still had the two fixes that were undone. `BenchmarkManyIncidents` did not finish in the 45 s that it had.
 
 | mean window, in ms | before | after |
 | --- | --- | --- |
@@ -39,3 +34,10 @@ Old and new were timed in turn, three runs each, on a machine that ran nothing e
 | Have a fault's page with no lines of its own ring for the place | It would end as it does without the rule. But no incident can open without lines, and that was too large a change for the last day. |
 
 The first two were judged by reading, and not built.
+
+Two more fixes passed their cases and the judge, and were **undone** when a second tester broke them. Both bugs are known issues again, and their tests went with the fixes.
+
+| case | the fix | what it broke |
+| --- | --- | --- |
+| `w3p-one-modem-rings-beside-rules-page` | A port's page stayed `recovering` while the rule's lines for which it rang were down. | That page could swallow a later cut of the port (`x3-waiting-page-swallows-port-cut`). And the wait counted as a calm before a relapse, so it fired for 2 hours after the repair (`x3-waiting-page-fires-2h-after-repair`). |
+| `w3p-dark-node-rings-again-for-powerless-ports` | A blind port's first page named its node, if the rest of that had gone from off to blind. | Modems that are starting look the same, so one blind port paged as its node for good (`x3-blind-port-pages-as-its-node`). |

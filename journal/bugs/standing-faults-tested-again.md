@@ -13,7 +13,7 @@
 
 ## Still open
 
-The first three are [known issues](../../docs/known-issues.md#needless-pages). None had a small fix that was surely safe. The second and third [have been fixed since](pages-follow-their-reason.md).
+The first three are [known issues](../../docs/known-issues.md#needless-pages). None had a small fix that was surely safe. Later fixes of the second and third [were undone](pages-follow-their-reason.md#not-fixed).
 
 - `w3p-blind-page-outlives-its-lenders` is new since b84e5594. To end that page would end one with all its own lines still down, which no other page does.
 - `w3p-one-modem-rings-beside-rules-page` is new too. A page ends with the last of its own lines, and keeps no record of the rule's lines that it has counted. So a page's lent lines are still counted in more than one way.

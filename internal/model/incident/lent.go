@@ -102,24 +102,6 @@ func (t *Tracker) lostItsLenders(c *tracked) bool {
 	return small && 2*(c.Lines+c.borrowed()) <= t.policy.PageLines && t.sibling(c) == nil
 }
 
-// awaitsLenders reports whether a port's page, whose own few lines are well, rang mostly for a rule's lines that are still down.
-// Its outage is not over. If it ended, any line that failed there would make ten with them again.
-func (t *Tracker) awaitsLenders(c *tracked) bool {
-	small := c.Kind == Fault && c.pagedForPlace() && c.Height < t.policy.PageLines
-	if !small || c.site.tier != tierPort || c.muted.By != 0 {
-		return false
-	}
-	lent := 0
-	for _, page := range t.at[c.site] {
-		for _, cohort := range page.cohorts {
-			if page.Ruled && !page.silenced && cohort.Onset <= c.Paged {
-				lent += cohort.Lines.Len()
-			}
-		}
-	}
-	return 2*lent > max(t.policy.PageLines, c.Height+lent)
-}
-
 // countLent has each place's incident count the lines of rules' pages that it would have taken.
 func (s side) countLent() {
 	if !slices.ContainsFunc(s.cases, func(c *tracked) bool { return c.Ruled }) {

@@ -192,33 +192,3 @@ func TestARulesLinesThatHavePagedTheirPortDoNotCountAgainForTheirNode(t *testing
 	s.play(60, seen{clear: append(span(0, 11), span(32, 3)...)})
 	s.expectPages(2, "port north/olt-0/p0 8 splitter=S1", "port north/olt-0/p0 3")
 }
-
-func TestAFewModemsThatRebootBesideARulesLinesRingTheirPortOnce(t *testing.T) {
-	for seed := range uint64(20) {
-		draw := rand.New(rand.NewPCG(seed, 79))
-		s, splitter := newScene(t, 10*node), span(0, 6+draw.IntN(4))
-		s.label("page: [{by: splitter, lines: 6}]", map[string][]uint32{"splitter=S0": splitter})
-		s.play(8, seen{clear: splitter})
-		for range 3 {
-			modems := span(10+draw.IntN(20), 10-len(splitter))
-			s.play(8, seen{clear: slices.Concat(splitter, modems)})
-			s.play(40+draw.IntN(40), seen{clear: splitter})
-		}
-		if s.pages() != 2 {
-			t.Errorf("seed %d: %d pages have rung for a splitter and its port: %q", seed, s.pages(), s.titles())
-		}
-		s.play(170, seen{})
-		s.expectPages(2)
-	}
-}
-
-func TestAPortsPageEndsWithTheRulesLinesThatItWaitedFor(t *testing.T) {
-	s, splitter := newScene(t, 10*node), span(0, 9)
-	s.label("page: [{by: splitter, lines: 4}]", map[string][]uint32{"splitter=S0": splitter})
-	s.play(8, seen{clear: splitter})
-	s.play(8, seen{clear: span(0, 10)})
-	s.play(100, seen{clear: splitter})
-	s.expectPages(2, "port region-0/node-0/port-0 9 splitter=S0", "port region-0/node-0/port-0 0")
-	s.play(7, seen{})
-	s.expectPages(2, "port region-0/node-0/port-0 0 splitter=S0")
-}

@@ -307,7 +307,7 @@ func (t *Tracker) advanceRecovery(c *tracked) {
 	case c.State == Open:
 		c.State, c.Since = Recovering, t.window
 		c.note(EventRecovering)
-	case t.window-c.Since >= c.hold() && !t.awaitsLenders(c):
+	case t.window-c.Since >= c.hold():
 		if c.State = Resolved; c.Past {
 			c.Closed = t.now
 		} else {

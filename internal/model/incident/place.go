@@ -89,7 +89,6 @@ func (s side) place() {
 		parts = append(parts, c.parts(after, s.ungraced(showing))...)
 	}
 	clusters, rest := g.clusters(parts, seeds)
-	s.widenToDarkNodes(clusters)
 	for _, c := range clusters {
 		s.house(c)
 	}

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 )
@@ -34,43 +33,16 @@ func (t *Tracker) unexcuse(lines lineset.Set) {
 	t.diary.note(entry{topicUnexcused, t.window}, young, lines.In(t.history.gone))
 }
 
-// widenToDarkNodes has a blind port's page name its node, if the rest of that was off and has gone dark too.
-// Those lines count as blind only later, and the page would then ring again for a wider place.
-func (s side) widenToDarkNodes(clusters []*cluster) {
-	h := &s.history
-	if s.kind != Blind || !h.off.some {
-		return
-	}
-	wereOff := sync.OnceValue(func() *census {
-		return s.topology.censusOf(lineset.Select(s.topology.Len(), func(at int) uint64 {
-			if lines := h.dark(at) & s.covers(at); lines != 0 {
-				return lines & h.unseenSinceOff(at)
-			}
-			return 0
-		}))
-	})
-	for _, c := range clusters {
-		if c.site.tier != tierPort || c.lines < s.policy.PageLines || len(c.seeds) > 0 { // One that has paged is left as it is.
-			continue
-		}
-		node := s.topology.from(tierNode, c.first())
-		others := wereOff().in(node) - wereOff().in(c.site)
-		if node.tier == tierNode && others >= s.policy.PageLines && nearlyAll(c.lines+wereOff().in(node), s.topology.size(node)) {
-			c.site = node
-		}
-	}
-}
-
 // takeDarkSinceOff gives a blind incident those of some lines that were off when its place went dark. They count as blind
-// only lastingDark to Memory windows later, and are no news then.
+// only Memory windows later, and are no news then.
 func (s side) takeDarkSinceOff(dark lineset.Set) {
-	dark = dark.In(s.diary.between(topicUnexcused, s.window-young+1, s.window).Word).In(s.unexcused())
-	earliest, latest := s.window-Memory-young, s.window-lastingDark+recent
+	dark = dark.In(s.diary.between(topicUnexcused, s.window-young+1, s.window).Word).In(s.history.gone)
+	then := s.window - Memory
 	for _, c := range s.cases {
 		if len(dark) == 0 || !s.admits(c) || c.Scattered || c.Severity != Critical {
 			continue
 		}
-		at := slices.IndexFunc(c.cohorts, func(cohort Cohort) bool { return earliest < cohort.Onset && cohort.Onset < latest })
+		at := slices.IndexFunc(c.cohorts, func(cohort Cohort) bool { return then-young < cohort.Onset && cohort.Onset < then+recent })
 		if at < 0 {
 			continue
 		}

@@ -206,24 +206,3 @@ func TestAShortPowerCutDoesNotPageIfItsNodeStopsListingOnlyTheModemsThatAreOff(t
 	s.play(40, seen{})
 	s.expectPages(0)
 }
-
-func TestADarkNodeRingsOnceThoughOnlyOneOfItsPortsHadPower(t *testing.T) {
-	for _, stopped := range []bool{true, false} {
-		s := newScene(t, 10*node)
-		s.play(70, seen{off: span(port, node-port)})
-		var unseen int
-		for range 60 {
-			w := s.record(seen{blind: span(0, node)})
-			w.Unpolled = func(lines lineset.Set) lineset.Set { return lines.Where(func(uint32) bool { return stopped }) }
-			for _, change := range s.step(w) {
-				if change.Unseen > 0 && change.Gained().Len() > port {
-					unseen++
-				}
-			}
-		}
-		s.expectPages(1, fmt.Sprint("node region-0/node-0 ", node))
-		if unseen > 0 {
-			t.Errorf("its samples have stopped: %t, and the ports without power would end an acknowledgement", stopped)
-		}
-	}
-}
