@@ -10,6 +10,6 @@ A tester found it on real processes: core5-accept-hides-later-loss. [The fix for
 
 **Test.** `TestALossThatBeginsAfterAnAcceptanceIsNotAccepted`.
 
-**Cost.** If most of a committee restart just before a slight loss is accepted, and have yet to find it, it gets a new ticket.
+**Cost.** If most of a committee restart just before a slight loss is accepted, and have yet to find it, it gets a new ticket. So it does if they were down, and reach no aggregator in their first 15 s. A second tester showed both: x1-accepted-loss-heard-late-alerts. That is `TestKnownIssueALossThatIsAcceptedJustAfterARestartAlertsAgain`. The fix stays, since a missing ticket is worse than a needless one.
 
 **Left.** If most of them are down as a port is accepted for its light, a slight loss that begins in their first 15 minutes is still accepted.

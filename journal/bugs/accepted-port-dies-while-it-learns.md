@@ -12,4 +12,13 @@ A tester found it on real processes: core5-accepted-port-dies-unpaged. [The fix 
 
 **Cost.** An accepted change's incident is open until its lines have learnt, as in 0.7.0. If one acceptance has dead lines and live ones, the dead ones need another. It asks about 16 lines, twice for each acceptance, and a window with none does no more work.
 
-**Left.** A line that dies within that minute, or whose collectors do not answer then, still counts as accepted dead.
+## A second tester
+
+| find | outcome |
+| --- | --- |
+| x1-port-dies-just-after-accept-unpaged: a port that died within that minute still had no page. | Fixed. A page whose causes are all levels keeps the lines that were alerting as it was accepted. `TestAPortThatDiesJustAfterItsLevelWasAcceptedKeepsItsPage` shows it. So a port whose only sign of death is its light needs a second `accept`, 6 minutes later. |
+| x1-accepted-dead-port-with-counters-pages: the first fix made it. A dead port's other metrics are being learnt, so it keeps its page until a second `accept`. | Open: `TestKnownIssueAnAcceptedDeadPortKeepsItsPageIfAnotherMetricStillComes`. The fix stays, since the bug that it cured hid an outage, and 0.7.0 never ends such a page. |
+
+A state among a page's causes could overrule the collectors' answer. That was not built: a count such as 16 channels of 24 looks like a state too.
+
+**Left.** A ticket has no causes. So its line still counts as accepted dead if it dies within that minute, or if its collectors do not answer then.

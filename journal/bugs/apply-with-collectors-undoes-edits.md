@@ -11,3 +11,4 @@ A tester found it on real processes: conn5-apply-with-collectors-undoes-edits. 0
 **Test.** `TestAChangeCountsAsSentWhenItsContextBegan` is of the client alone. The case shows that the command uses it, and is now refused with nothing undone.
 
 **Cost.** One more request. An edit that comes while the command still reads its file counts as older than the file.
+Beside a feed of leases, three uploads must now fit in 5 minutes, and not two. A second tester had one of 110 s refused, with nothing changed: x1-slow-apply-with-collectors-refused.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/audit/probing/access"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // An acceptance covers the trouble that a port has, and neither a worse one nor one after its repair.
@@ -121,4 +122,20 @@ func TestALossThatBeginsAfterAnAcceptanceIsNotAccepted(t *testing.T) {
 			t.Errorf("seed %d: the port never alerted", seed)
 		}
 	}
+}
+
+// The members have restarted, and hear of the acceptance before they have found the loss again.
+func TestKnownIssueALossThatIsAcceptedJustAfterARestartAlertsAgain(t *testing.T) {
+	t.Parallel()
+	const perPort = 16
+	run := New(Config{Lines: access.New(4*perPort, access.Mix{}, 1), Seats: 3, Seed: 1, Topology: Topology{perPort, 2}, StateLimits: true, PlacesOnly: true})
+	harm(run.Lines[:perPort], access.Fault{From: run.Now, Until: time.Hour, Loss: 0.04})
+	tally(run, 2*Window)
+	run.Accept(perPort)
+	alerted := false
+	for range 10 * time.Minute / Window {
+		run.Next()
+		alerted = alerted || slices.ContainsFunc(run.Places, func(p fdr.PlaceCandidate) bool { return p.Key == run.Topology.Key(0) })
+	}
+	knownbug.Shows(t, alerted, "the accepted loss alerts")
 }

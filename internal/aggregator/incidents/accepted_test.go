@@ -102,15 +102,7 @@ func TestAnAcceptanceEndsNoLaterFaultThatGoesBlind(t *testing.T) {
 func TestAnAcceptedPortThatDiesWhileItLearnsItsNewLevelKeepsItsPage(t *testing.T) {
 	withDeadPort(t, func(d *deadPort) {
 		var learning atomic.Bool
-		learning.Store(true)
-		d.stop()
-		d.Runner.WhyBlind = func(context.Context, uint32) wire.Reason {
-			if learning.Load() {
-				return wire.Reason{Metric: wire.WarmingUp, Value: 300}
-			}
-			return wire.Reason{}
-		}
-		d.stop = d.Lead()
+		d.learnsWhile(&learning)
 		d.accept()
 		d.play(10+d.random.IntN(30), nil, port)
 		d.expect("while it learns", incident.Fault)
@@ -123,16 +115,68 @@ func TestAnAcceptedPortThatDiesWhileItLearnsItsNewLevelKeepsItsPage(t *testing.T
 	})
 }
 
+func TestAPortThatDiesJustAfterItsLevelWasAcceptedKeepsItsPage(t *testing.T) {
+	for reason, want := range map[wire.Reason]incident.Kind{
+		{Metric: "rx_power_dbm", Value: -24, Expected: -20}: incident.Fault,
+		{Metric: "link_up", Value: 0, Expected: 1}:          "",
+	} {
+		withDeadPort(t, func(d *deadPort) {
+			d.stop()
+			d.Runner.Reasons = func(context.Context, int64, uint32) []wire.Reason { return []wire.Reason{reason} }
+			d.stop = d.Lead()
+			d.play(20, port, nil)
+			d.accept()
+			d.play(60, nil, port)
+			d.expect("after an acceptance of "+reason.Metric, want)
+			d.acceptBlind()
+			d.expect("after it is accepted as dead", "")
+		})
+	}
+}
+
+func (d *deadPort) acceptBlind() {
+	d.Must(d.t, &state.Accept{Lines: port, HeardBy: d.Head().Last + 3, Mark: state.Mark{AtMS: time.Now().UnixMilli()}})
+	d.play(25, nil, port)
+}
+
+// Its counters or its light still come, and are being learnt. The collectors say no more than that.
+func TestKnownIssueAnAcceptedDeadPortKeepsItsPageIfAnotherMetricStillComes(t *testing.T) {
+	withDeadPort(t, func(d *deadPort) {
+		var learning atomic.Bool
+		d.learnsWhile(&learning)
+		d.accept()
+		d.play(60, nil, port)
+		learning.Store(false)
+		d.play(60, nil, port)
+		knownbug.Shows(d.t, d.isLive(), "its page is open after 120 blind windows")
+	})
+}
+
+func (d *deadPort) isLive() bool {
+	return slices.ContainsFunc(must.Get(d.Current(time.Time{})), func(i incident.Incident) bool { return i.State.Live() })
+}
+
+// learnsWhile has the collectors say that the port's lines are warming up, from now until the flag is cleared.
+func (d *deadPort) learnsWhile(learning *atomic.Bool) {
+	learning.Store(true)
+	d.stop()
+	d.Runner.WhyBlind = func(context.Context, uint32) wire.Reason {
+		if learning.Load() {
+			return wire.Reason{Metric: wire.WarmingUp, Value: 300}
+		}
+		return wire.Reason{}
+	}
+	d.stop = d.Lead()
+}
+
 // Their alerts after HeardBy look like a new fault, which an acceptance must not end.
 func TestKnownIssueAnAcceptedDeadPortKeepsItsPageIfItsCollectorsHearLate(t *testing.T) {
 	withDeadPort(t, func(d *deadPort) {
 		d.accept()
 		d.play(4, port, nil)
 		d.play(60, nil, port)
-		live := slices.ContainsFunc(must.Get(d.Current(time.Time{})), func(i incident.Incident) bool { return i.State.Live() })
-		knownbug.Shows(d.t, live, "its page is open after 60 blind windows")
-		d.Must(d.t, &state.Accept{Lines: port, HeardBy: d.Head().Last + 3, Mark: state.Mark{AtMS: time.Now().UnixMilli()}})
-		d.play(25, nil, port)
+		knownbug.Shows(d.t, d.isLive(), "its page is open after 60 blind windows")
+		d.acceptBlind()
 		d.expect("after a second acceptance", "")
 	})
 }

@@ -36,10 +36,14 @@ func (t *Tracker) release(acceptance Cohort, w Window) (released lineset.Set) {
 	if len(held) == 0 || w.Mending != nil && len(w.Mending(sampleOf(held, askedIfAlive))) > 0 {
 		return nil
 	}
-	mask := held.Bitmap().Word
+	anyHeld, longBlind := held.Bitmap().Word, held.In(func(at int) uint64 { return ^t.history.alerts.any(at, Memory) }).Bitmap().Word
 	for _, c := range t.cases {
 		if c.Kind != Fault {
 			continue
+		}
+		mask := anyHeld
+		if c.Causes.areLevels() { // Those that alerted for a level were alive as they were accepted, even if they have died since.
+			mask = longBlind
 		}
 		for _, p := range c.parts(math.MinInt64, mask) {
 			if p.Onset <= acceptance.Onset {

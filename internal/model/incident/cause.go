@@ -54,6 +54,11 @@ func (cs causes) explain(r wire.Reason) bool {
 	return slices.ContainsFunc(cs, func(c Cause) bool { return c.explains(r) })
 }
 
+// areLevels reports whether they are known, and none is a state.
+func (cs causes) areLevels() bool {
+	return len(cs) > 0 && !slices.ContainsFunc(cs, func(c Cause) bool { return c.Code != nil || len(c.Mix) > 0 })
+}
+
 func (cs causes) name(r wire.Reason) bool {
 	return slices.ContainsFunc(cs, func(c Cause) bool { return c.Metric == metricOf(r) })
 }
