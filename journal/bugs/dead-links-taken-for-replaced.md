@@ -45,6 +45,18 @@ These are milliseconds, in three alternate runs on a machine that ran nothing el
 | `Window` | 4.9, 4.3, 4.8 | 5.3, 4.6, 4.5 |
 | A relay's `Take` | 1.14, 0.88, 0.99 | 0.95, 0.84, 0.88 |
 
+## What a tester found in these fixes
+
+Both come from the fixes above, which stay, since what they ended were hidden outages.
+
+| case | cause | now |
+| --- | --- | --- |
+| `x2-crash-revives-swapped-modem` | A swap in the lost time has a backup's samples, and its line can alert for good. | A known issue |
+| The same with `--later` | A line's slowest metric decided how soon after the restart new polls had to begin. | Each metric goes by its own interval. `TestASlowMetricDoesNotMakeALaterModemPassForABackup` guards that. |
+| `x2-heartbeat-rename-outlasts-repair` | The evidence has the times of words, but not their values, so a repeat passes for a link's death. | A known issue |
+
+`x2-restart-after-swap-blinds` shows on 4e807e19 too. After a clean restart, lines whose modems had just been swapped wait for their counters to be calm, and were still blind when the case ended. It was not traced, and has no test.
+
 ## What was tried
 
 To forget the lost polls at every crash would blind each modem that is replaced later, and each rename that was under way. A first form also took the first word of a job's former name for a death, and left 26 repaired lines alerting.

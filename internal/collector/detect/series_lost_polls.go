@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/collector/stream"
@@ -53,20 +54,22 @@ func (d *Detector) forgetLostPolls(r ref) {
 	if lost == nil || !m.isDown(o.Source.Newest) {
 		return
 	}
-	var polled []string
-	poll := d.buffer.length
+	intervals := map[string]int64{} // by polled metric
 	for _, other := range d.index[o.Line].refs {
 		if its := d.metrics[other.metric]; showsLabels(&its.config) {
-			polled, poll = append(polled, its.name), max(poll, int64(its.series.interval(other.slot)))
+			intervals[its.name] = max(intervals[its.name], d.buffer.length, int64(its.series.interval(other.slot)))
 		}
 	}
-	beganMeanwhile := func(s stream.Spell) bool {
-		return s.First < s.Last && lost.after-2*poll < s.First && s.First <= lost.until+2*poll
+	beganMeanwhile := func(h stream.History) bool {
+		slack := 2 * intervals[h.Metric]
+		return slices.ContainsFunc(h.Spells, func(s stream.Spell) bool {
+			return s.First < s.Last && lost.after-slack < s.First && s.First <= lost.until+slack
+		})
 	}
-	if !slices.ContainsFunc(d.evidence(r).Polls, func(h stream.History) bool { return slices.ContainsFunc(h.Spells, beganMeanwhile) }) {
+	if !slices.ContainsFunc(d.evidence(r).Polls, beganMeanwhile) {
 		return
 	}
-	for _, metric := range polled {
+	for _, metric := range slices.Sorted(maps.Keys(intervals)) {
 		if past := d.openHistory(int(o.Line), metric); past != nil {
 			past.Forget(lost.after)
 		}

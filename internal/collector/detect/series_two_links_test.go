@@ -21,6 +21,8 @@ const (
 // A linkStory is what one line is sent. All its times are windows.
 type linkStory struct {
 	pollEvery int
+	// If slowEvery is set, another metric is polled that seldom, under no link's labels.
+	slowEvery int
 	polls     []linkPolls
 	words     []linkWord
 	// If crash is set, the collector then loses the polls since saved.
@@ -96,6 +98,9 @@ func (story linkStory) send(l *renamedLine, window int) {
 		if p.from <= window && window < p.until && window%story.pollEvery == 0 {
 			take("in_errors", p.labels, window, 7)
 		}
+	}
+	if story.slowEvery > 0 && window%story.slowEvery == 0 {
+		take("out_errors", "", window, 7)
 	}
 	for _, w := range story.words {
 		if w.sent == window {
@@ -219,4 +224,30 @@ func TestABackupDevicesPortHidesNoDeadOneOfTheSameName(t *testing.T) {
 			t.Errorf("with the first device polled until %d, it reads %s", firstPolledUntil, got)
 		}
 	}
+}
+
+func TestASlowMetricDoesNotMakeALaterModemPassForABackup(t *testing.T) {
+	t.Parallel()
+	story := crashed(1, []linkPolls{{oldFibre, 0, 70}, {newFibre, 90, never}}, said(newFibre, 90, 1))
+	story.slowEvery = 10
+	if got := story.play(); !strings.HasSuffix(got, "..........") {
+		t.Errorf("it reads %s", got)
+	}
+}
+
+func TestKnownIssueAModemThatIsSwappedJustBeforeACrashPassesForABackup(t *testing.T) {
+	t.Parallel()
+	got := crashed(1, []linkPolls{{oldFibre, 0, 70}, {newFibre, 71, never}}, said(newFibre, 71, 1)).play()
+	knownbug.Shows(t, !strings.HasSuffix(got, "."), "it reads %s", got)
+}
+
+// The two pollers share one poll, and the old one then repeats the state.
+func TestKnownIssueAStateThatIsRepeatedAmidARollingRenameOutlastsItsRepair(t *testing.T) {
+	t.Parallel()
+	got := linkStory{
+		pollEvery: 5,
+		polls:     []linkPolls{{oldFibre, 0, 61}, {newFibre, 60, never}},
+		words:     []linkWord{said(oldFibre, 0, 1), said(oldFibre, 40, 0), said(oldFibre, 61, 0), said(newFibre, 62, 0), said(newFibre, 90, 1)},
+	}.play()
+	knownbug.Shows(t, !strings.HasSuffix(got, "."), "it reads %s", got)
 }
