@@ -9,7 +9,7 @@ import (
 
 // A line is contested if it was synced from one object, and another now has its name. Either names have passed among devices,
 // or ids have, as when NetBox is rebuilt. So the line goes to whichever of the two fits it better.
-// If nothing tells them apart, the object of its name takes it only if that has no line of its own.
+// But an object with no line of its own may be the old one's replacement. It takes the line unless the old one has its address.
 
 // award matches contested lines to the objects of their names, and returns those that stay with their former objects.
 // hasLine has the objects from which a line of another name was synced.
@@ -26,7 +26,8 @@ func (l listing) award(contested []client.Line, hasLine map[*entry]bool) (stayin
 		line := contested[queue[0]]
 		named, former := l.byName[line.Line], l.objectOf(line)
 		fit := compareFit(line, named, former)
-		if named.found || fit < 0 || fit == 0 && hasLine[named] {
+		mayReplace := !hasLine[named] && (former == nil || !former.hasAddressOf(line))
+		if named.found || !mayReplace && (fit < 0 || fit == 0 && hasLine[named]) {
 			continue
 		}
 		named.match(line)
@@ -48,7 +49,7 @@ func (l listing) award(contested []client.Line, hasLine map[*entry]bool) (stayin
 // The address counts first. A former object that is gone, has no name or has taken another line cannot keep it.
 func compareFit(line client.Line, named, former *entry) int {
 	atItsAddress := func(e *entry) int {
-		if e.row.Address != nil && line.Address != "" && e.row.Address.String() == line.Address {
+		if e.hasAddressOf(line) {
 			return 1
 		}
 		return 0
@@ -61,4 +62,8 @@ func compareFit(line client.Line, named, former *entry) int {
 		return max(fit, atItsAddress(named))
 	}
 	return fit
+}
+
+func (e *entry) hasAddressOf(line client.Line) bool {
+	return e.row.Address != nil && line.Address != "" && e.row.Address.String() == line.Address
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -33,7 +34,8 @@ func TestALineKeepsItsDeviceThroughRenamesNewDevicesAndNewIDs(t *testing.T) {
 			for _, line := range lines {
 				line.Labels["was"] = deviceOf(line)
 			}
-			switch random.IntN(4) {
+			act := random.IntN(4)
+			switch act {
 			case 0, 3: // The ids are dealt anew, unless a line awaits its name: then nothing would lead to its device.
 				if slices.ContainsFunc(s.devices, func(d object) bool { return !hasItsName(lines, d) }) {
 					break
@@ -50,6 +52,9 @@ func TestALineKeepsItsDeviceThroughRenamesNewDevicesAndNewIDs(t *testing.T) {
 				for at, name := range random.Perm(len(s.devices) + 2)[:len(s.devices)] {
 					s.devices[at]["name"] = fmt.Sprint("L", name+1)
 				}
+			}
+			if act == 1 && s.sync.Columns != nil { // With no addresses, a new device that takes a line's name passes for a replacement.
+				s.devices[len(s.devices)-1]["name"] = fmt.Sprint("N", lastID)
 			}
 			before := len(lines)
 			plan, put := pass(), map[string]bool{}
@@ -95,6 +100,37 @@ func TestAChainOfRenamesEndsWithALineForTheNewDevice(t *testing.T) {
 	for _, d := range s.devices {
 		if !hasItsName(lines, d) {
 			t.Errorf("device %v lacks its line: %v", d["id"], lines)
+		}
+	}
+}
+
+func TestKnownIssueANewDeviceShiftsAChainOfRenamesIfNoAddressesAreSynced(t *testing.T) {
+	t.Parallel()
+	s, lines := newStandIn(t, 3), inventory{}
+	s.sync.Columns = map[string]string{"address": "", "customer": "primary_ip.address"}
+	lines.follow(must.Get(s.plan(t, nil)))
+	before := lines["L2"].Labels["customer"]
+	for at, d := range s.devices {
+		d["name"] = fmt.Sprint("L", at+2)
+	}
+	s.devices = append(s.devices, device(4, "L1", "192.0.2.4/24"))
+	lines.follow(must.Get(s.plan(t, slices.Collect(maps.Values(lines)))))
+	now := lines["L2"].Labels["customer"]
+	knownbug.Shows(t, now != before && now != "", "L2 had the customer %s, and has %s", before, now)
+}
+
+// The old device stays on the list under another name, with the serial that the line has.
+func TestAReplacementTakesOverTheLineWhateverTheOldDevicesOtherColumns(t *testing.T) {
+	t.Parallel()
+	for _, columns := range []map[string]string{{"serial": "serial"}, {"serial": "serial", "address": ""}} {
+		s, lines := newStandIn(t, 1), inventory{}
+		s.sync.Columns, s.devices[0]["serial"] = columns, "old"
+		lines.follow(must.Get(s.plan(t, nil)))
+		s.devices = []object{device(1, "L1-old", nil), device(2, "L1", "192.0.2.2/24")}
+		s.devices[0]["serial"], s.devices[1]["serial"] = "old", "new"
+		lines.follow(must.Get(s.plan(t, slices.Collect(maps.Values(lines)))))
+		if lines["L1"].Labels["serial"] != "new" || lines["L1-old"].Labels["former_name"] != "" {
+			t.Errorf("with the columns %v, the lines are %v", columns, lines)
 		}
 	}
 }

@@ -16,3 +16,10 @@
 If a rebuild comes in the same pass as a change that makes a neighbour fit a line better, that line follows its old id.
 
 **Left.** With no column that tells devices apart, such a chain gives the same list as a rebuild with a device inserted. It is taken for the rebuild.
+
+## Partly undone
+
+A second tester found that the rule above broke a plain replacement, if a serial column is synced: the old device won by its serial. Its successor was never watched (x3-netbox-replacement-never-watched), or both lines shared an address and were blind (x3-netbox-replaced-leased-line-goes-blind).
+
+So against an object with no line, only the address now keeps a line. `TestAReplacementTakesOverTheLineWhateverTheOldDevicesOtherColumns` shows that.
+Where no addresses are synced, the chain shifts again, as in 0.7.0: `TestKnownIssueANewDeviceShiftsAChainOfRenamesIfNoAddressesAreSynced`. The random test no longer gives a new device a line's name on those seeds. A second reader refused a wider cut, and accepted this one.
