@@ -162,6 +162,16 @@ func (t *sideTest) rewindDecay() {
 	f.Onset, f.Stands = f.Onset+followed, f.Stands+followed
 }
 
+// fadeAgedRange takes a healthy window. A baseline that is held back learns nothing, and a signal that has aged may keep it so for months.
+// Its range must fade all the same, or rewindDecay would take its old levels for recent ones. One that left home lately may be on its way to a fault.
+func (t *sideTest) fadeAgedRange(elapsed time.Duration) {
+	b := &t.series.Baseline
+	away := time.Duration(t.series.Reader.LastTime - b.Home.Cycle.Trip.From)
+	if t.decayed && away > rangeMemory && t.m.isSignal() {
+		b.fadeRange(min(max(t.anchor, b.Least), b.Most), min(elapsed, time.Hour))
+	}
+}
+
 // glided takes the distances of two windows in a row from a leashed baseline. It returns how far both are,
 // if that is more than noise and neither is a step past the tolerance. Otherwise it returns 0.
 func (y *reference) glided(before, now float64) float64 {

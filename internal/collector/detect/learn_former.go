@@ -73,6 +73,12 @@ func (b *baseline) goBack(y *reference) (jumped bool) {
 
 // noteRange takes a healthy window into the range of levels that the baseline has had, and into the time that it has stood.
 func (b *baseline) noteRange(level float64, elapsed time.Duration) {
+	b.fadeRange(level, elapsed)
+	b.Stood = min(b.Stood+float32(elapsed.Seconds()), longestFormer)
+}
+
+// fadeRange draws the range of levels in towards the present one, and widens it to hold that.
+func (b *baseline) fadeRange(level float64, elapsed time.Duration) {
 	fade := min(float64(elapsed)/float64(rangeMemory), 0.01)
 	if b.Age <= WarmUp {
 		fade = 1
@@ -81,7 +87,6 @@ func (b *baseline) noteRange(level float64, elapsed time.Duration) {
 		level = b.Slight.From
 	}
 	b.Least, b.Most = min(b.Least+(level-b.Least)*fade, level), max(b.Most+(level-b.Most)*fade, level)
-	b.Stood = min(b.Stood+float32(elapsed.Seconds()), longestFormer)
 }
 
 // allowRepairOf is for a series that warms up beside a faulty sibling. If it has that one's level it may be learning the same fault,

@@ -158,6 +158,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	case s.leftConstant(m):
 		b.Age++
 	default:
+		t.fadeAgedRange(elapsed)
 		jumped := b.learn(m, &t.reference, sorted, previous, elapsed)
 		if b.reelIn(m, &t.reference); jumped {
 			s.endExcursions()
