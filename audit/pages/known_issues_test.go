@@ -143,3 +143,15 @@ func TestKnownIssueLinesThatFailAsTheirPowerReturnsInAnOutageMayNotMakeTen(t *te
 func TestKnownIssueTicketAfterCanAddAPageForLinesThatAreMoved(t *testing.T) {
 	shows(t, holdDiffers, "hold 30; move n0/p0/16-21; wait 1; cut n1/p0/12; cut n0/p0-1; move n0/p1/0-7")
 }
+
+func TestKnownIssueLinesWhoseSilencesEndOneAfterAnotherStayAcknowledged(t *testing.T) {
+	shows(t, placeUnpaged, "cut n0/p0-2/16-23; silence n0/p0 5; wait 1; ack; silence n0/p2 5")
+}
+
+func TestKnownIssueFaultsThatWentBlindAndAlertAgainDoNotCountWithNewOnes(t *testing.T) {
+	shows(t, placeUnpaged, "cut n1/p0/4-15; wait 1; dark n0-2/p0; wait 35; repair n0-2/p0; cut n1/p0-2/10-13")
+}
+
+func TestKnownIssueASplitterThatFailsAsOthersOfItsNodeReturnHasNoPage(t *testing.T) {
+	shows(t, ruleUnpaged, "cut n0/p0-1/16-31; wait 1; splitters; repair n0/p0/16-31; wait 35; cut n0/p0-2/16-23; wait 1; repair n0/p0")
+}
