@@ -71,8 +71,9 @@ At 4e807e19, 20 of the 10,000 seeds from 2,000,000 failed. [Five causes were the
 | 2,000,000 | 4e807e19 | 20 | 13 |
 | 2,000,000 | The tracker of d836029e | 16 | 10 |
 | 3,000,000, unused until then | The same | 16 | 10 |
+| 4,000,000, unused until then | The tracker of 3a693002, with two of the fixes undone | 18 | 9 |
 
-The 16 of the second run are among the 20 of the first. Once shrunk, all 16 of the third fail at 4e807e19 too. Each kind has [a known issue](../docs/known-issues.md#pages-that-come-late-or-never). A few of those were worded from their stories, and not traced.
+The 16 of the second run are among the 20 of the first. Once shrunk, all 16 of the third fail at 4e807e19 too. So do the first 16 of the fourth; any later ones were not replayed or listed. With the two fixes undone, the same four of the first 20 pass. Each kind has [a known issue](../docs/known-issues.md#pages-that-come-late-or-never). A few of those were worded from their stories, and not traced.
 The stories above that had not been traced were played again. Two now pass, and the others are of those kinds.
 
 In two kinds the judge may ask for more than the manual. It was left as it is:

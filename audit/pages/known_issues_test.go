@@ -155,3 +155,15 @@ func TestKnownIssueFaultsThatWentBlindAndAlertAgainDoNotCountWithNewOnes(t *test
 func TestKnownIssueASplitterThatFailsAsOthersOfItsNodeReturnHasNoPage(t *testing.T) {
 	shows(t, ruleUnpaged, "cut n0/p0-1/16-31; wait 1; splitters; repair n0/p0/16-31; wait 35; cut n0/p0-2/16-23; wait 1; repair n0/p0")
 }
+
+func TestKnownIssueABriefFaultInAnOutageDoesNotMakeTenWithItsPortsOlderOnes(t *testing.T) {
+	shows(t, delayRemoves, "cut n0/p0/0-7; wait 30; outage 1 1; cut n0/p0/8-15; wait 1; repair n0/p0")
+}
+
+func TestKnownIssueBlindLinesThatOutlastASilenceRingBesideTheirPortsPage(t *testing.T) {
+	shows(t, ringsTwice, "dark n0/p0/0-7; silence n0/p0/0-7 30; wait 1; dark n0/p0")
+}
+
+func TestKnownIssueAFailoverAsPowerReturnsChangesAPage(t *testing.T) {
+	shows(t, failoverDiffers, "power n0/p0-1 3 0; wait 4; failover; repair n0/p0-1; power n0/p1 0 3; cut n0/p0/16-31")
+}
