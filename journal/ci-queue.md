@@ -74,7 +74,10 @@ That host takes nothing while 8 of 32 cores are busy, 0.4% with 16, and 9% with 
 
 The first guess was that the drills had become heavier. They had not: `TestAnUpgradeLosesNothing` took 1.3 cores, and 1.6 on b84e5594. With less, its collectors skip windows, as they should, and its fault is then missing from those.
 
-They now run first, on 28 cores, beside only the queue's longest job. No test was changed for that.
+They now run first, in two rounds on 28 cores, beside only the queue's longest job. No test was changed for that.
+One round was tried first. Beside other work, with the host taking about a third of the processor time, five of them still failed. Two rounds halve what they need at once, and cost about 7 minutes.
+
+Two of the four failures were also faults of their tests: [one](bugs/real-targets-test-on-a-starved-machine.md) counted probes by when their results came, and the other's outage lay at the very length that pages again.
 
 ## A second look
 
