@@ -14,7 +14,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | Committees and the inventory | [placement committees](placement-committees.md), [placement widening](placement-widening.md), [placement changes](placement-changes.md), [placement regions](placement-regions.md), [sites](sites.md), [inventory edits](inventory-edits.md), [overtaken edits](overtaken-edits.md), [facts](facts.md), [active faults](active-faults.md), [anchors](anchors.md), [moves known issues](moves-known-issues.md), [edits end no fault](edits-end-no-fault.md), [large edits](large-edits.md), [a line that returns](a-line-that-returns.md), [folded epochs](folded-epochs.md), [complete addresses](complete-addresses.md), [onsets around lost disks](onsets-around-lost-disks.md), [large edits in steps](large-edits-in-steps.md), [four losses closed](four-losses-closed.md), [large edits of lines](large-edits-of-lines.md) |
 | Probing | [probing](probing.md), [probing budget](probing-budget.md), [probing volleys](probing-volleys.md), [swells and lulls](swells-and-lulls.md), [spikes after a repair](spikes-after-a-repair.md), [probing limited](probing-limited.md), [probing escorts](probing-escorts.md), [alerts end with repairs](alerts-end-with-repairs.md), [quiet members](quiet-members.md), [checks within a stated limit](checks-within-a-stated-limit.md), [one budget of answers](one-budget-of-answers.md), [four false incidents](four-false-incidents.md) |
 | A collector's feeds, files and cost | [fleet](fleet.md), [feeds](feeds.md), [otlp](otlp.md), [kafka](kafka.md), [kafka no search](kafka-no-search.md), [profiles and identity](profiles-and-identity.md), [exporters profiles](exporters-profiles.md), [collector late samples](collector-late-samples.md), [collector close](collector-close.md), [collector memory](collector-memory.md), [collector cost](collector-cost.md), [calm series](calm-series.md), [reserve memory](reserve-memory.md), [large files](large-files.md), [collector crashes](collector-crashes.md), [states and dropped samples](states-and-dropped-samples.md), [start without a cluster](start-without-a-cluster.md), [confirmed means synced](confirmed-means-synced.md), [guessed time](guessed-time.md), [slow pollers](slow-pollers.md), [two values at one time](two-values-at-one-time.md), [due series](due-series.md), [sample log](sample-log.md), [rows and runs](rows-and-runs.md), [a state that is still sought](a-state-that-is-still-sought.md), [series with no sample](series-with-no-sample.md), [relay](relay.md), [whole collector](whole-collector.md), [kafka scope](kafka-scope.md), [relay holds what is alive](relay-holds-what-is-alive.md), [one window for a late fault](one-window-for-a-late-fault.md), [testing at the last poll](testing-at-the-last-poll.md), [one rule for replaced states](one-rule-for-replaced-states.md) |
-| A collector's test | [detection stated null](detection-stated-null.md), [detection counts and counters](detection-counts-and-counters.md), [detection spells and tails](detection-spells-and-tails.md), [detection spans](detection-spans.md), [beats places and renames](beats-places-and-renames.md), [caches and renumbering](caches-and-renumbering.md), [slow faults](slow-faults.md), [detection baseline rules](detection-baseline-rules.md), [blind until time tells](blind-until-time-tells.md), [last attempts at detection](last-attempts-at-detection.md), [errors before and after an alert](errors-before-and-after-an-alert.md), [totals of an unknown kind](totals-of-an-unknown-kind.md), [traffic is use](traffic-is-use.md), [scoreboard](scoreboard.md), [bursty totals on few lines](bursty-totals-on-few-lines.md), [habits and repairs](habits-and-repairs.md), [spells that hide a fault](spells-that-hide-a-fault.md), [dozing series](dozing-series.md), [places are tested](places-are-tested.md), [wrong answers closed](wrong-answers-closed.md), [four wrong answers that were left](four-wrong-answers-that-were-left.md), [feeds that fall behind](feeds-that-fall-behind.md), [doubtful evidence weighed](doubtful-evidence-weighed.md) |
+| A collector's test | [detection stated null](detection-stated-null.md), [detection counts and counters](detection-counts-and-counters.md), [detection spells and tails](detection-spells-and-tails.md), [detection spans](detection-spans.md), [beats places and renames](beats-places-and-renames.md), [caches and renumbering](caches-and-renumbering.md), [slow faults](slow-faults.md), [detection baseline rules](detection-baseline-rules.md), [blind until time tells](blind-until-time-tells.md), [last attempts at detection](last-attempts-at-detection.md), [errors before and after an alert](errors-before-and-after-an-alert.md), [totals of an unknown kind](totals-of-an-unknown-kind.md), [traffic is use](traffic-is-use.md), [scoreboard](scoreboard.md), [bursty totals on few lines](bursty-totals-on-few-lines.md), [habits and repairs](habits-and-repairs.md), [spells that hide a fault](spells-that-hide-a-fault.md), [dozing series](dozing-series.md), [places are tested](places-are-tested.md), [wrong answers closed](wrong-answers-closed.md), [four wrong answers that were left](four-wrong-answers-that-were-left.md), [feeds that fall behind](feeds-that-fall-behind.md), [doubtful evidence weighed](doubtful-evidence-weighed.md), [the scoreboard on three new seeds](the-scoreboard-on-three-new-seeds.md) |
 | Incidents and pages | [incidents places](incidents-places.md), [incidents slow deaths](incidents-slow-deaths.md), [glance and labels](glance-and-labels.md), [pages too many](pages-too-many.md), [incidents opening](incidents-opening.md), [incidents late alerts](incidents-late-alerts.md), [paging outbox](paging-outbox.md), [reasons](reasons.md), [graphs](graphs.md), [reports](reports.md), [interface timings](interface-timings.md), [acknowledgements cover one outage](acknowledgements-cover-one-outage.md), [ends that alertmanager drops](ends-that-alertmanager-drops.md), [one place decides a page](one-place-decides-a-page.md), [where an incident happened](where-an-incident-happened.md), [off is not faulty](off-is-not-faulty.md), [policy and planned work](policy-and-planned-work.md), [ends that alertmanager drops again](ends-that-alertmanager-drops-again.md), [ranking and ticketing places](ranking-and-ticketing-places.md), [a repair needs witnesses](a-repair-needs-witnesses.md), [one page for an outage](one-page-for-an-outage.md), [a page belongs to its reason](a-page-belongs-to-its-reason.md), [the judge of pages](the-judge-of-pages.md), [many silences](many-silences.md), [incident storms](incident-storms.md), [off needs proof](off-needs-proof.md), [a storm's way to its pages](a-storms-way-to-its-pages.md), [judge what stands](judge-what-stands.md), [what a power cut explains](what-a-power-cut-explains.md) |
 | Suspects | [suspects framing](suspects-framing.md), [suspects polling](suspects-polling.md), [suspects hindsight](suspects-hindsight.md), [suspects vantage](suspects-vantage.md) |
 | The log, disks and recovery | [log recovery](log-recovery.md), [log storage](log-storage.md), [corrupt blocks](corrupt-blocks.md), [log latency](log-latency.md), [log slow disks](log-slow-disks.md), [false elections](false-elections.md), [late attempts](late-attempts.md), [shared clock errors](shared-clock-errors.md), [what a restore keeps](what-a-restore-keeps.md), [witnessed starts](witnessed-starts.md), [disks that fill together](disks-that-fill-together.md), [timed stops](timed-stops.md) |
@@ -36,8 +36,8 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | The log, disks and recovery | [recovery and access fixes tested](recovery-and-access-fixes-tested.md), [restarts fixes tested](restarts-fixes-tested.md), [clocks fixes tested](clocks-fixes-tested.md), [leaders and disks tested](leaders-and-disks-tested.md), [upgrade fourth test](upgrade-fourth-test.md), [timed stops tested](timed-stops-tested.md), [upgrade from each release](upgrade-from-each-release.md) |
 | Connections and access | [joining tested](joining-tested.md), [sign on tested](sign-on-tested.md), [access fixes tested](access-fixes-tested.md), [credentials fixes tested](credentials-fixes-tested.md) |
 | An aggregator's cost and size | [mergers tested](mergers-tested.md), [mergers second test](mergers-second-test.md), [size third test](size-third-test.md), [size fixes tested](size-fixes-tested.md), [heavy fixes tested](heavy-fixes-tested.md) |
-| Testing | [audit runs](audit-runs.md), [audit second reading](audit-second-reading.md), [audit machines](audit-machines.md), [last audit](last-audit.md), [fixes tested](fixes-tested.md), [leads](leads.md), [old tests replayed](old-tests-replayed.md), [record second test](record-second-test.md), [record third test](record-third-test.md), [record fourth test](record-fourth-test.md), [changed third test](changed-third-test.md), [changed fourth test](changed-fourth-test.md), [last fixes tested](last-fixes-tested.md), [last record check](last-record-check.md), [runs after the fixes tested](runs-after-the-fixes-tested.md), [off lines places and horizons checked](off-lines-places-and-horizons-checked.md), [record check second reading](record-check-second-reading.md), [record check repeated](record-check-repeated.md) |
-| The project | [manual fourth test](manual-fourth-test.md), [manual read afresh](manual-read-afresh.md), [first fixes of 0.8 tested](first-fixes-of-0-8-tested.md), [what the fixes of 0.8 cost](what-the-fixes-of-0-8-cost.md) |
+| Testing | [audit runs](audit-runs.md), [audit second reading](audit-second-reading.md), [audit machines](audit-machines.md), [last audit](last-audit.md), [fixes tested](fixes-tested.md), [leads](leads.md), [old tests replayed](old-tests-replayed.md), [record second test](record-second-test.md), [record third test](record-third-test.md), [record fourth test](record-fourth-test.md), [changed third test](changed-third-test.md), [changed fourth test](changed-fourth-test.md), [last fixes tested](last-fixes-tested.md), [last record check](last-record-check.md), [runs after the fixes tested](runs-after-the-fixes-tested.md), [off lines places and horizons checked](off-lines-places-and-horizons-checked.md), [record check second reading](record-check-second-reading.md), [record check repeated](record-check-repeated.md), [tests compared with 0.7](tests-compared-with-0-7.md) |
+| The project | [manual fourth test](manual-fourth-test.md), [manual read afresh](manual-read-afresh.md), [first fixes of 0.8 tested](first-fixes-of-0-8-tested.md), [what the fixes of 0.8 cost](what-the-fixes-of-0-8-cost.md), [the last fixes tested](the-last-fixes-tested.md) |
 
 ## Replaced by later entries
 

@@ -77,6 +77,8 @@ The first guess was that the drills had become heavier. They had not: `TestAnUpg
 They now run first, in two rounds on 28 cores, beside only the queue's longest job. No test was changed for that.
 One round was tried first. Beside other work, with the host taking about a third of the processor time, five of them still failed. Two rounds halve what they need at once, and cost about 7 minutes.
 
+An idle machine is no full cure. In the first run with two rounds, the host took a third of the time of cores that mostly slept, and a tenth of those that were busy. So a core seems to wait for the host whenever it wakes. One sleep in a hundred ended 9 ms late, and the drills passed all the same.
+
 Two of the four failures were also faults of their tests: [one](bugs/real-targets-test-on-a-starved-machine.md) counted probes by when their results came, and the other's outage lay at the very length that pages again.
 
 ## A second look

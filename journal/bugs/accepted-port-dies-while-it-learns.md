@@ -21,4 +21,11 @@ A tester found it on real processes: core5-accepted-port-dies-unpaged. [The fix 
 
 A state among a page's causes could overrule the collectors' answer. That was not built: a count such as 16 channels of 24 looks like a state too.
 
-**Left.** A ticket has no causes. So its line still counts as accepted dead if it dies within that minute, or if its collectors do not answer then.
+## A third tester
+
+Both finds are open. The collectors know whether a line was dead as it was accepted, and the tracker only guesses. To say so they need a new answer, which was too much for the last hour.
+
+| find | what is left |
+| --- | --- |
+| x4-port-dies-after-accept-with-code | A port that dies within that minute still has no page, if its page was ever for a state or a small whole number. So it is with a ticket, which has no causes. `TestKnownIssueAPortThatDiesJustAfterACountWasAcceptedHasNoPage` shows it. |
+| x4-accepted-dead-pinged-port-pages | The second fix made it. A loss of 100% is a level, so that dead port needs a second `accept` too. |

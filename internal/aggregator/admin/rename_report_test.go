@@ -54,3 +54,21 @@ func TestKnownIssueALineThatIsRenamedToARetiredNameCountsAsThatLinesReturn(t *te
 	returned := rename("line-1", "line-0").Returned
 	knownbug.Shows(t, returned.Count > 0, "another device is given the baselines of %v", returned.First)
 }
+
+// A device is renamed to make way for its replacement, which then gets the old name.
+func TestKnownIssueALineThatReturnsAfterItsRenameSharesItsAddress(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, 14, 7)
+	must.Do(d.putAt(t.Context(), client.LinePut{Line: "line-0", Address: new("192.0.2.1")}))
+	renamed := client.LinePut{Line: "old", Labels: map[string]string{facts.FormerNameLabel: "line-0"}}
+	must.Get(d.Patch(t.Context(), client.InventoryEdit{Put: []client.LinePut{renamed}, Retire: []string{"line-0"}}, state.Mark{}))
+	must.Do(d.putAt(t.Context(), client.LinePut{Line: "line-0"}))
+	head := d.store.Head()
+	var holders []string
+	for line := range uint32(head.Newest().Inventory.Len()) {
+		if _, taken := head.Facts.TakenBy(line); head.Newest().Inventory.Active(line) && head.Facts.Address(line).String() == "192.0.2.1" && !taken {
+			holders = append(holders, head.Newest().Inventory.Name(line))
+		}
+	}
+	knownbug.Shows(t, len(holders) > 1, "the address is that of %v", holders)
+}

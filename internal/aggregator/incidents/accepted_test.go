@@ -134,6 +134,21 @@ func TestAPortThatDiesJustAfterItsLevelWasAcceptedKeepsItsPage(t *testing.T) {
 	}
 }
 
+// A small whole number looks like the code of a state.
+func TestKnownIssueAPortThatDiesJustAfterACountWasAcceptedHasNoPage(t *testing.T) {
+	withDeadPort(t, func(d *deadPort) {
+		d.stop()
+		d.Runner.Reasons = func(context.Context, int64, uint32) []wire.Reason {
+			return []wire.Reason{{Metric: "downstream_channels", Value: 12, Expected: 24}}
+		}
+		d.stop = d.Lead()
+		d.play(20, port, nil)
+		d.accept()
+		d.play(60, nil, port)
+		knownbug.Shows(d.t, !d.isLive(), "its lines are blind, and have no incident")
+	})
+}
+
 func (d *deadPort) acceptBlind() {
 	d.Must(d.t, &state.Accept{Lines: port, HeardBy: d.Head().Last + 3, Mark: state.Mark{AtMS: time.Now().UnixMilli()}})
 	d.play(25, nil, port)

@@ -61,8 +61,8 @@ func (d *Detector) forgetLostPolls(r ref) {
 		}
 	}
 	beganMeanwhile := func(h stream.History) bool {
-		slack := 2 * intervals[h.Metric]
 		return slices.ContainsFunc(h.Spells, func(s stream.Spell) bool {
+			slack := 2 * max(intervals[h.Metric], s.Step) // A backup may be polled more seldom than the link that died.
 			return s.First < s.Last && lost.after-slack < s.First && s.First <= lost.until+slack
 		})
 	}

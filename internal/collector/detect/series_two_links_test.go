@@ -23,8 +23,10 @@ type linkStory struct {
 	pollEvery int
 	// If slowEvery is set, another metric is polled that seldom, under no link's labels.
 	slowEvery int
-	polls     []linkPolls
-	words     []linkWord
+	// If backupEvery is set, oldLTE is polled that seldom.
+	backupEvery int
+	polls       []linkPolls
+	words       []linkWord
 	// If crash is set, the collector then loses the polls since saved.
 	saved, crash int
 	// If mistake is set, every state that is down is then taken for replaced.
@@ -95,7 +97,11 @@ func (story linkStory) send(l *renamedLine, window int) {
 		l.Take(0, l.streams[key], Sample{Time: timeOf(10*stamp + 1), Value: value, Arrived: time.Duration(window) * testWindow})
 	}
 	for _, p := range story.polls {
-		if p.from <= window && window < p.until && window%story.pollEvery == 0 {
+		every := story.pollEvery
+		if p.labels == oldLTE && story.backupEvery > 0 {
+			every = story.backupEvery
+		}
+		if p.from <= window && window < p.until && window%every == 0 {
 			take("in_errors", p.labels, window, 7)
 		}
 	}
@@ -232,6 +238,17 @@ func TestASlowMetricDoesNotMakeALaterModemPassForABackup(t *testing.T) {
 	story.slowEvery = 10
 	if got := story.play(); !strings.HasSuffix(got, "..........") {
 		t.Errorf("it reads %s", got)
+	}
+}
+
+func TestACrashHidesNoLinkThatDiedBesideASlowerBackup(t *testing.T) {
+	t.Parallel()
+	for every := 2; every <= 16; every++ {
+		story := crashed(1, []linkPolls{{oldFibre, 0, 70}, {oldLTE, 52, never}}, said(oldLTE, 70, 1))
+		story.backupEvery = every
+		if got := story.play(); strings.Contains(got[70:], ".") {
+			t.Errorf("with a backup that is polled every %d windows, it reads\n%s", every, got)
+		}
 	}
 }
 
